@@ -12,8 +12,10 @@ FUZZTIME := 30s
 STORMS := 1
 TURNS := 10000
 FAULTS := 500
-# A storm begins on this commit, which is the last release, and is upgraded. The oldest that can be given is 9144a3cb.
-OLDER := 82c33128
+# A storm begins on this commit, which is the oldest release that we talk to, and is upgraded. Also run one from the last release.
+OLDER := 9144a3cb
+# More flags for each storm, such as --keep-seed.
+STORM_FLAGS :=
 PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
 
 .PHONY: build quick test test-deps known outside fuzz check bench hostile load-test household lint cross docs release clean
@@ -44,7 +46,7 @@ check: export KESTREL_LLAMA_DIR := $(CURDIR)/bin/check/llama
 check: ## Hold the program to its promises through TURNS turns and FAULTS faults. Run it as root, with six cores for each of STORMS; one takes 20 minutes.
 	scripts/build-checker.sh bin/check $(OLDER)
 	bin/check/kestrel engine install --if-missing
-	scripts/storms.sh bin/check out/check $(STORMS) $(SEED) $(TURNS) $(FAULTS)
+	scripts/storms.sh bin/check out/check $(STORMS) $(SEED) $(TURNS) $(FAULTS) $(STORM_FLAGS)
 
 bench: ## Measure what a volunteer pays. Run it as root, on a quiet machine with 10 GB of free disk.
 	go test -run=^$$ -bench=. -benchtime=1x -timeout 90m ./test

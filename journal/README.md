@@ -111,6 +111,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [between-misses](between-misses.md): A throttled network gets short batches between the misses of a chat.
 - [when-a-catalogue-is-confirmed](when-a-catalogue-is-confirmed.md): When a catalogue counts as the newest.
 - [ancestors-reach-the-last-agreement](ancestors-reach-the-last-agreement.md): How a catalogue shows its descent after any number of changes.
+- [which-side-of-a-fork-is-stale](which-side-of-a-fork-is-stale.md): Which side of a fork is the stale one.
 
 ## A volunteer's machine
 

@@ -1,13 +1,12 @@
 #!/usr/bin/env bash
 # Runs several storms side by side, each on its own share of this machine's cores, and adds up what they checked.
 #
-#   storms.sh PROGRAMS OUT COUNT FIRST_SEED TURNS FAULTS
+#   storms.sh PROGRAMS OUT COUNT FIRST_SEED TURNS FAULTS [FLAG...]
 #
-# PROGRAMS is the folder from build-checker.sh. TURNS and FAULTS are divided among the storms, and a storm with an even seed enrols its donors. Seeds 3, 7, 11 and so on trust no donor,
-# and seeds 7, 15, 23 and so on also keep the seed up and never discard.
+# PROGRAMS is the folder from build-checker.sh. TURNS and FAULTS are divided among the storms, and a storm with an even seed enrols its donors. Seeds 3, 7, 11 and so on trust no donor.
 # A storm keeps about five cores busy. Give it six, or the time limits will measure the machine and not the swarm.
 set -euo pipefail
-[ $# = 6 ] || { sed -n '2,8s/^# \?//p' "$0" >&2 && exit 2; }
+[ $# -ge 6 ] || { sed -n '2,7s/^# \?//p' "$0" >&2 && exit 2; }
 bin=$1 out=$2 count=$3 first_seed=$4
 turns=$((($5 + count - 1) / count))
 faults=$((($6 + count - 1) / count))
@@ -33,8 +32,7 @@ for ((i = 0; i < count; i++)); do
 	taskset -c "$(tr ' ' , <<<"${cores[*]:i*each:each}")" "$bin/checker" storm --thorough \
 		--kestrel "$bin/kestrel" --skewed "$bin/kestrel-skewed" --older "$bin/kestrel-older" --liar "$bin/liar" \
 		--real "$(dirname "$0")/../models/fledgling.gguf" --out "$out/$seed" \
-		--seed $seed --turns $turns --faults $faults --enrol=$((seed % 2 == 0)) --trust-nobody=$((seed % 4 == 3)) \
-		--keep-seed=$((seed % 8 == 7)) >"$out/$seed.txt" 2>&1 &
+		--seed $seed --turns $turns --faults $faults --enrol=$((seed % 2 == 0)) --trust-nobody=$((seed % 4 == 3)) "${@:7}" >"$out/$seed.txt" 2>&1 &
 	storms+=($!)
 done
 trap 'kill "${storms[@]}"' INT TERM

@@ -64,6 +64,10 @@ func stormVerb(ctx context.Context, args []string) error {
 		return errors.New("a storm needs --kestrel, --liar and --out")
 	}
 
+	if o.keepSeed && !o.trustNobody {
+		return errors.New("--keep-seed needs --trust-nobody")
+	}
+
 	// The disks are mounted where only this process and its children see them, and so vanish with it.
 	const inside = "CHECKER_HAS_OWN_MOUNTS"
 	if os.Getenv(inside) == "" {
