@@ -9,6 +9,7 @@
 **Cause.** The move deleted the cache's file of every slice that it had written.
 
 **Fix.** It leaves those that were in the cache at its start, and that another model or version here has too, by the same test as `rm`. The command names those models.
+An outside test then found that removing them freed nothing, since the moved model has the same slices. So `rm` also deletes cached copies that stay only for a model which is wholly imported, and was not wholly cached.
 
 **Cost.** Such weights are on the disk twice until the other model is removed, so the move needs that room. As for `rm`, a model counts as being here if it has the same header as one that is.
 

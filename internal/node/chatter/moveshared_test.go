@@ -16,18 +16,28 @@ func TestAMoveLeavesTheWeightsThatAnotherModelShares(t *testing.T) {
 	tuned := must(os.ReadFile(u.swarm.File))(t)
 	copy(tuned[len(tuned)-1000:], "weights of its own")
 	must(0, os.WriteFile(file, tuned, 0o600))(t)
-	u.publish("tuned", file)
+	moved := u.publish("tuned", file)
 	u.pull(u.model)
 	u.pull("tuned")
 
 	dir := filepath.Join(t.TempDir(), "drive")
 	must(0, os.Mkdir(dir, 0o700))(t)
 	must(u.Move(t.Context(), "tuned", filepath.Join(dir, "tuned.gguf")))(t)
-	unplug(t, dir)
+	plugIn := unplug(t, dir)
 	if left := len(u.sliceFiles()); left != u.swarm.Model.Len() {
 		t.Errorf("the cache has %d slices, want the other model's %d", left, u.swarm.Model.Len())
 	}
 	u.wantOffline(u.model, u.swarm.File)
+
+	plugIn()
+	u.restart()
+	freedBytes := must(u.Remove(t.Context(), u.model))(t)
+	if left := len(u.sliceFiles()); left > 0 || freedBytes < int64(len(tuned))/2 {
+		t.Errorf("removing the other model freed %d bytes, and left %d slices in the cache", freedBytes, left)
+	}
+	if held := u.held(moved); held != moved.Len() {
+		t.Errorf("the moved model has only %d slices", held)
+	}
 }
 
 func TestRootMovesNoModelOutOfItsOwnersReach(t *testing.T) {

@@ -217,6 +217,9 @@ func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, 
 	chatErr := c.models.whileUnloaded(func() {
 		err = c.idle.forgetAfter(func() (err error) {
 			freedBytes, err = c.cfg.Store.Cache.Remove(doomed)
+			if err == nil {
+				freedBytes += c.dropDoubles(removed, kept)
+			}
 			return err
 		}, removed)
 		for _, m := range removed {
@@ -236,4 +239,24 @@ func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, 
 		return freedBytes, fmt.Errorf("cannot delete the weights: %w", err)
 	}
 	return freedBytes, chatErr
+}
+
+// dropDoubles deletes the cache's copies of the removed models' slices that are kept only for models which run from imported
+// files, as a moved one does. It returns how much disk that has freed.
+func (c *Chatter) dropDoubles(removed, kept []*manifest.Manifest) (freedBytes int64) {
+	s := c.cfg.Store
+	needCache := slices.DeleteFunc(slices.Clone(kept), func(m *manifest.Manifest) bool {
+		hashes := m.HashesOf(allSlices(m))
+		return slices.ContainsFunc(hashes, s.Imports.Linked) && len(slices.DeleteFunc(hashes, s.Imports.Imported)) == 0
+	})
+	for _, m := range removed {
+		for _, h := range m.HashesOf(allSlices(m)) {
+			isDouble := s.Imports.Imported(h) && !s.Imports.Linked(h)
+			if isDouble && !inventory.AnyContains(needCache, h) {
+				freedBytes += s.Room.FreeableBytes(h)
+				s.Cache.DropImported(h)
+			}
+		}
+	}
+	return freedBytes
 }
