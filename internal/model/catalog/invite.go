@@ -111,13 +111,11 @@ func ParseInvite(text string) (Invite, error) {
 	if !ok {
 		return Invite{}, fmt.Errorf("%w: an invite must begin with %q", ErrBadInvite, invitePrefix)
 	}
-	raw, err := base64.RawURLEncoding.Strict().DecodeString(encoded)
-	end := len(raw) - checksumBytes
-	checksumMatches := err == nil && end >= 0 && bytes.Equal(raw[end:], checksum(raw[:end]))
-	if !checksumMatches {
+	body, ok := checkedBody(encoded)
+	if !ok {
 		return Invite{}, fmt.Errorf("%w: it is cut short or mistyped; copy all of it again", ErrBadInvite)
 	}
-	in, ok := decodeInvite(raw[:end])
+	in, ok := decodeInvite(body)
 	if !ok {
 		return Invite{}, fmt.Errorf("%w: the invite's checksum is right, but its contents are malformed", ErrBadInvite)
 	}
@@ -125,6 +123,16 @@ func ParseInvite(text string) (Invite, error) {
 		return Invite{}, fmt.Errorf("%w: %w", ErrBadInvite, err)
 	}
 	return in, nil
+}
+
+// checkedBody decodes what follows an invite's prefix, if it ends in the right checksum.
+func checkedBody(encoded string) ([]byte, bool) {
+	raw, err := base64.RawURLEncoding.Strict().DecodeString(encoded)
+	end := len(raw) - checksumBytes
+	if err != nil || end < 0 {
+		return nil, false
+	}
+	return raw[:end], bytes.Equal(raw[end:], checksum(raw[:end]))
 }
 
 func decodeInvite(s cryptobyte.String) (in Invite, ok bool) {

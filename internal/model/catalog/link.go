@@ -26,9 +26,36 @@ func IsInvite(text string) bool {
 // leave around one. None of those are in an invite's alphabet. An invite may have been wrapped over several lines.
 var pastedInvite = regexp.MustCompile(`(?:^|[^\w-]|%2[Ff])(kestrel\d[\w\r\n-]{64,})`)
 
+// quotedInvite also allows for what a mail or chat program does to an invite itself: a capital, underscores around it, and spaces or
+// marks of quotation where it is wrapped. It may take in the words that follow.
+var quotedInvite = regexp.MustCompile(`[kK](estrel\d[\w\s>-]{64,})`)
+
+// wholeInvite returns the invite in a text that quotedInvite matches. Its checksum shows where it ends.
+func wholeInvite(text string) (string, bool) {
+	const maxPieces, maxBytes = 256, 16 << 10
+	found := quotedInvite.FindStringSubmatch(text[:min(len(text), maxBytes)])
+	if found == nil {
+		return "", false
+	}
+	pieces := strings.Fields(strings.ReplaceAll(found[1], ">", " "))
+	for count := range min(len(pieces), maxPieces) {
+		joined := "k" + strings.Join(pieces[:count+1], "")
+		for _, emphasis := range []string{"", "_", "__"} {
+			invite, fits := strings.CutSuffix(joined, emphasis)
+			if _, whole := checkedBody(strings.TrimPrefix(invite, invitePrefix)); fits && whole {
+				return invite, true
+			}
+		}
+	}
+	return "", false
+}
+
 // cutLink returns the invite that a link or a pasted text contains. If it has none, it returns what stands in an
 // invite's place, so that the error can say what is wrong with that.
 func cutLink(text string) (invite string, isLink bool) {
+	if invite, found := wholeInvite(text); found {
+		return invite, invite != text
+	}
 	if found := pastedInvite.FindStringSubmatch(text); found != nil {
 		return found[1], found[1] != text
 	}
