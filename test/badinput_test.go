@@ -116,7 +116,8 @@ func fingerprint(t *testing.T, dir string) map[string][sha256.Size]byte {
 		countsTraffic := err == nil && strings.HasPrefix(entry.Name(), "traffic.json")
 		// A running tracker saves this list in the same way, by its own clock.
 		notesSpreading := strings.HasPrefix(path, filepath.Join(dir, "tracker", "spreading.json"))
-		if err != nil || entry.IsDir() || countsTraffic || notesSpreading {
+		keepsHistory := strings.HasPrefix(path, filepath.Join(dir, "tracker", "history")) // It notes there when it becomes sure of its catalogue.
+		if err != nil || entry.IsDir() || countsTraffic || notesSpreading || keepsHistory {
 			return err
 		}
 		data, err := os.ReadFile(path)

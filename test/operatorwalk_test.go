@@ -64,7 +64,7 @@ func TestNoHasteOrKilledCommandOfTheOperatorsUndoesAChange(t *testing.T) {
 	maps.Copy(steps, map[string]func(){
 		"kill a command":                 w.killABan,
 		"revoke a donor":                 w.revokeDonor,
-		"restore, and revoke too early":  func() { w.recoverBy(w.restore, w.revoke) },
+		"restore, and revoke too early":  func() { w.recoverBy(w.restore, w.revoke, w.revokeDonor) },
 		"restore, and release too early": w.releaseWhatWasGivenUp,
 		"roll back, and ban too early":   func() { w.recoverBy(w.rollBack, w.ban) },
 	})

@@ -37,7 +37,7 @@ func TestADonorThatIsRevokedBesideAnEarlierBuildIsBannedToo(t *testing.T) {
 	revoke(beside).succeed()
 	revoke(away).fail("kestrel ban ID")
 	s.tracker.stop()
-	revoke(away).fail("does not answer")
+	revoke(away).succeed()
 	if c := s.catalog(); !slices.Equal(c.BannedPeers, []wire.PeerID{beside.ID}) || !c.RevokesDonor(away.ID) {
 		t.Errorf("%v are banned, and %v revoked", c.BannedPeers, c.RevokedDonors)
 	}

@@ -11,7 +11,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// banForEarlierBuilds bans the donor whose id is about to be revoked under the given name, if some node would ignore the revocation.
+// banForEarlierBuilds bans the donor whose id is about to be revoked under the given name, if some node may ignore the revocation.
+// It fails for a donor that is away only if there is known to be such a node.
 func banForEarlierBuilds(ctx context.Context, env *environment, folder *publish.Folder, swarm *datadir.Copies, name string) error {
 	invites, _ := folder.Invites() // The command fails by itself if it cannot read the catalogue.
 	i := slices.IndexFunc(invites, func(in publish.InviteState) bool { return in.Nameless && in.Name == name })
@@ -20,10 +21,9 @@ func banForEarlierBuilds(ctx context.Context, env *environment, folder *publish.
 	if i < 0 || banned {
 		return nil
 	}
-	if !hasEarlierBuilds(ctx, env, folder, swarm) {
-		if invites[i].Enrolled && len(swarm.Trackers()) < len(c.Trackers) {
-			return errors.New("a tracker does not answer, so run this again once it does, to find out whether there are such nodes")
-		}
+	isSure := hasEarlierBuilds(ctx, env, folder, swarm)
+	answered := len(swarm.Trackers())
+	if !isSure && (answered == 0 || answered >= len(c.Trackers)) { // Without a tracker, nothing gives the donor's id.
 		return nil
 	}
 	donors, err := presentDonors(ctx, env, folder)
@@ -38,6 +38,9 @@ func banForEarlierBuilds(ctx context.Context, env *environment, folder *publish.
 			return err
 		}
 		env.note("Some nodes run an earlier version, so the donor is banned too. Before it can return with a new invite, run `kestrel ban --lift %x`.", donor.ID[:])
+		return nil
+	}
+	if !isSure {
 		return nil
 	}
 	if err == nil && invites[i].Enrolled {

@@ -1,6 +1,6 @@
 # A refused change from a spare machine stops a model until `catch-up`
 
-**Inherent.**
+**Open.**
 
 **Found by** a second outside test of the fixes to the operator's commands.
 
@@ -10,4 +10,6 @@
 
 **What was tried.** The catalogue said whether a tracker had confirmed the folder that signed it. That mended this case, but handed out a replaced version in another, and was removed.
 
-**Test.** The script `refused-change-from-a-spare-stops-a-model` shows it.
+82c33128 kept the model going, but [handed out retired versions](restored-server-hands-out-what-it-knows-is-withdrawn.md), which is worse.
+
+**Test.** The scripts `refused-change-from-a-spare-stops-a-model`, `refused-change-in-the-first-folder-stops-a-model` and `refused-change-stops-a-model-at-the-second-tracker`.

@@ -1,6 +1,6 @@
 # A change that the swarm has refused stops a model at the second tracker
 
-**Inherent.**
+**Open.** It is a case of [a refused change that stops a model](refused-change-from-a-spare-stops-a-model.md).
 
 **Found by** an outside test of the fixes to the operator's commands.
 
