@@ -15,4 +15,4 @@ So freeing B bytes takes at least B over the anchors' combined speed, which is f
 
 **Cost.** That of the larger allowance.
 
-**Test.** `TestAWitnessReadsMoreForATrustedDonorThanForAStranger`, `TestHowManySmallSlicesOneWitnessProvesWithinARepairsBound`.
+**Test.** `TestAWitnessKeepsUpWithALoweredCap`, `TestAWitnessReadsMoreForATrustedDonorThanForAStranger`, `TestHowManySmallSlicesOneWitnessProvesWithinARepairsBound`.

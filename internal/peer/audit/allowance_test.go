@@ -36,3 +36,21 @@ func TestHowManySmallSlicesOneWitnessProvesWithinARepairsBound(t *testing.T) {
 		})
 	}
 }
+
+// Once its first allowance is used up, a witness must prove 250 slices in 3 s for a donor to shed 5,000 within its minute.
+func TestAWitnessKeepsUpWithALoweredCap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		allowances := []allowance{smallAllowance(), largeAllowance(nil)}
+		drain := func() (proved int) {
+			for spend(allowances, netip.MustParsePrefix("198.51.100.0/24")) != nil {
+				proved++
+			}
+			return proved
+		}
+		drain()
+		time.Sleep(3 * time.Second)
+		if proved := drain(); proved < 250 {
+			t.Errorf("the witness proved %d slices in 3 s", proved)
+		}
+	})
+}

@@ -33,6 +33,8 @@ const (
 	// losesDiscarded means that the operator has given the slice up.
 	losesDiscarded
 	keepsASource
+	// restsOnQuorum means that wire.Floor donors of higher rank say that they have it. All of those copies may be imported files.
+	restsOnQuorum
 	restsOnSample
 	// restsOnHigherDonor means that a donor has it which, if it is honest, gives it up later than this one, or that wire.Floor others do.
 	restsOnHigherDonor
@@ -76,8 +78,10 @@ func (d *Donor) Place(s Slice, sources Sources) Place {
 		p.risk = losesNoCopy
 	case s.Retired() && !s.SuccessorUnknown && d.Catalog.DiscardsRetired():
 		p.risk = losesDiscarded
-	case sources.Anchored || p.higher >= wire.Floor: // Even a trusted donor's word may be about an imported file.
+	case sources.Anchored:
 		p.risk = keepsASource
+	case p.higher >= wire.Floor:
+		p.risk = restsOnQuorum
 	case sources.Probable:
 		p.risk = restsOnSample
 	case p.higher > 0 || p.donors >= wire.Floor:

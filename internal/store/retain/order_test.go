@@ -40,13 +40,13 @@ func TestTheOrderOfDeletionKeepsItsPromises(t *testing.T) {
 		alike := bothProved && first.Listed == later.Listed && first.Staged == later.Staged && first.Mirrored == later.Mirrored
 		onlyOnDonors := func(c candidate) bool { return !c.Doubled && !c.Anchored && !c.Probable }
 		alike = alike || (onlyOnDonors(first) && onlyOnDonors(later) && len(later.Donors) >= 3 && worthOf(first.Slice) == worthOf(later.Slice))
-		onStrangersWord := !first.Doubled && !first.Anchored && len(first.Donors) < 3
+		onStrangersWord := !first.Doubled && !first.Anchored
 		for promise, kept := range map[string]bool{
 			"a last copy goes after every other":             first.sourced() || !later.sourced(),
 			"a discarded slice goes early":                   first.Doubled || !discarded(later),
 			"a web address is better than nothing":           first.sourced() || first.Presumed || !later.Presumed,
 			"the double of an import goes first":             first.Doubled || !later.Doubled,
-			"a seed is better than a stranger or two":        !onStrangersWord || !later.Anchored,
+			"a seed is better than any donors' word":         !onStrangersWord || !later.Anchored,
 			"a mirrored model goes late":                     !bothProved || !first.Mirrored || later.Mirrored,
 			"a retired model goes before a listed one":       !bothProved || !first.Listed || later.Listed || later.Mirrored,
 			"a fourth copy goes before a third, or a second": !alike || len(first.Donors) >= min(len(later.Donors), 3),
