@@ -51,7 +51,9 @@ func TestAStagedModelIsCopiedButOfferedOnlyOnceItIsReleased(t *testing.T) {
 	s.await("the other model is ready", func(status wire.Status) bool { return len(status.Staged) == 1 && status.Staged[0].MinCopies == 3 })
 	s.seed.kill() // The donors' staged copies must be enough.
 	chatter.beginChat().wantReply(reference(t, next, prompt, tokens))
-	wantWords(t, s.operator.run("status"), "surprise (staged)", "copied, but not vouched for")
+	_, rows, _ := strings.Cut(s.operator.run("status"), "surprise (staged)")
+	stagedRow, _, _ := strings.Cut(rows, "\n")
+	wantWords(t, stagedRow, "copied, but not vouched for")
 	s.operator.run("release", "surprise")
 	chatter.begin("run", "--max-tokens", strconv.Itoa(tokens), "surprise", prompt).wantReply(reference(t, surprise, prompt, tokens))
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
@@ -139,8 +140,8 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 			return nil
 		},
 		Sized: func(name string, bytes int64) {
-			if p.staged { // It replaces nothing yet.
-				name = ""
+			if p.staged { // It replaces only a staged version.
+				name = placement.StagedName(name)
 			}
 			roomChecked.Do(func() { noteLackFor(ctx, env, bytes, name) })
 		},

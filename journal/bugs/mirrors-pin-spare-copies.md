@@ -10,7 +10,7 @@
 **Cause.** A donor evicts a copy only if three holders that outrank it have proved theirs. So of four holders, only the one with the lowest rank can evict. A mirror refuses to, and so does a donor whose copy is in an imported file.
 
 **Fix.** A witness now says if no tracker can have its copy evicted, and such a pinned copy outranks all others. Nobody can rely on it in vain, since it does not go.
-The tracker is not told which copies are pinned. When it finds no other way to make room for a promised copy, it also names the holders that have refused an eviction in the last minute. A wrong guess costs one more refusal.
+The tracker is not told which copies are pinned. When it finds no other way to make room for a promised copy, it also names the holders that have a whole model. A wrong guess costs a refusal. The first guess went by refusals, which [missed roomy mirrors](roomy-mirror-still-pins-spare-copies.md), and was used for moves too, which [went round in circles](donors-churn-beside-full-mirrors.md).
 On the real programs, the second model had its copies after 5 s. Before, 68 of its 130 slices still lacked one after two minutes.
 
 **Tried.** At first a donor simply asked every witness that was named. One of high rank then marked the slice, and so refused to be the witness of those that could evict. So a donor that lacks three higher ranks first asks the lower ones whether they are pinned, and marks the slice only then.

@@ -22,8 +22,8 @@ import (
 type Index struct {
 	// ReserveIsKept means that the end of each donor's disk may be used only to replace lost copies. The planner sets it.
 	ReserveIsKept bool
-	// Settled means that the last plan left the donors with nothing to do, so no more room is being made. The planner sets it.
-	Settled bool
+	// OutOfRoom means that the last plan found no room for some promised copy, and left the donors with nothing to do. The planner sets it.
+	OutOfRoom bool
 
 	rng *rand.Rand
 

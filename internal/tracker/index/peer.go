@@ -117,6 +117,12 @@ func (p *Peer) Holds(s *Slice) bool {
 	return inv != nil && inv.held.has(s.index)
 }
 
+// HoldsModelOf reports whether p has reported every slice of the model that s is in.
+func (p *Peer) HoldsModelOf(s *Slice) bool {
+	inv := p.inventory(s.model)
+	return inv != nil && inv.count == len(s.model.Slices)
+}
+
 // Claims returns how many slices p has reported.
 func (p *Peer) Claims() (n int) {
 	for _, inv := range p.inventories {

@@ -39,6 +39,10 @@ type unevenWorld struct {
 	// slow donors finish one order a second, and the others all of theirs.
 	slow    map[*index.Peer]bool
 	pending []placement.Order
+	// mirrors refuse every eviction. If there are any, the other donors also check the ranks of their witnesses.
+	mirrors []*index.Peer
+	// moves counts the copies that have been fetched or deleted.
+	moves int
 }
 
 func newUnevenWorld(t *testing.T, seed uint64, keepsSurplus bool) *unevenWorld {
@@ -57,6 +61,11 @@ func (w *unevenWorld) publishLumpy(count, times int) {
 
 // carryOut has a donor report on an order, for every model that lists the slice.
 func (w *unevenWorld) carryOut(o placement.Order) {
+	if ref := o.Slice.Ref(); len(w.mirrors) > 0 && o.Evict && isRefused(o, w.mirrors) {
+		w.tell(o.Donor, wire.News{Model: ref.Model, Failed: []uint32{ref.Index}})
+		return
+	}
+	w.moves++
 	report := &wire.Report{Vitals: o.Donor.Vitals}
 	for _, m := range w.Models() {
 		i := o.Slice.Ref().Index

@@ -3,7 +3,6 @@ package placement
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
@@ -33,10 +32,6 @@ type spare struct {
 	level int
 }
 
-// refusalMemory is for how long a donor that has refused an eviction is taken to have pinned copies, as a mirror has. Those outrank
-// all others. A wrong guess costs one refusal, since the donor that is to delete asks the witnesses themselves.
-const refusalMemory = time.Minute
-
 // makeRoom has a donor that could hold s delete a copy that is needed less, and
 // reports whether one will. It tries the cheapest way first.
 func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
@@ -47,7 +42,10 @@ func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
 		r.promised--
 		return true
 	}
+	couldHold := func(t *taker) bool { return !t.reserved && r.worthClearing(t.Peer, s) }
 	switch {
+	case r.servesLeftovers: // A copy that is moved could take the room of a needier slice.
+		return r.evictAnySurplus(class, couldHold) || r.evictBesidePinned(class, couldHold)
 	case r.evictMostSurplus(s, class, level):
 		return true
 	case level >= max(r.floor, r.affordable):
@@ -55,26 +53,26 @@ func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
 	case level >= r.floor:
 		return r.shiftFor(s, class, level)
 	}
-	couldHold := func(t *taker) bool { return r.worthClearing(t.Peer, s) }
 	anyWay := func() bool {
 		return r.evictAnySurplus(class, couldHold) || r.shiftFor(s, class, level) || r.evictToShift(s, class)
 	}
-	defer func() {
-		r.mayRelay = false
-		r.guessesPinned = false
-	}()
-	if anyWay() {
-		return true
-	}
-	// Of four holders only the lowest in rank can evict, and that one may be a mirror.
-	r.guessesPinned = r.now.Sub(r.pool.EvictionFailedAt()) < refusalMemory
-	if r.guessesPinned && anyWay() {
+	if anyWay() || r.evictBesidePinned(class, couldHold) {
 		return true
 	}
 	// Behind symmetric NAT there may be no surplus copy whose witnesses the donor can reach by itself.
 	symmetric := func(t taker) bool { return t.Reach == wire.ReachSymmetric }
 	r.mayRelay = slices.ContainsFunc(r.takers.all, symmetric)
+	defer func() { r.mayRelay = false }()
 	return r.mayRelay && anyWay()
+}
+
+// evictBesidePinned is like evictAnySurplus, but guesses that a holder of a whole model is a mirror or an importer, whose copies outrank
+// all others. A wrong guess costs a refusal, since the donor asks the witnesses themselves. No guess may make room for a copy that
+// is to be moved off such a holder, or the two would undo each other for ever.
+func (r *round) evictBesidePinned(class wire.Class, suits func(*taker) bool) bool {
+	r.guessesPinned = true
+	defer func() { r.guessesPinned = false }()
+	return r.evictAnySurplus(class, func(t *taker) bool { return r.now.Sub(t.EvictionFailedAt()) >= evictionDoubt && suits(t) })
 }
 
 // mayEvict reports whether t can be ordered to delete a copy now.
@@ -174,7 +172,7 @@ func (r *round) evictFrom(t *taker, class wire.Class, how restriction) bool {
 	}
 	r.rng.Shuffle(len(spares), func(i, j int) { spares[i], spares[j] = spares[j], spares[i] })
 	for _, s := range spares {
-		if witnesses := r.witnessesFor(s.Hash(), s.Donors(), t.Peer); len(witnesses) >= wire.Floor {
+		if witnesses := r.witnessesFor(s, s.Donors(), t.Peer); len(witnesses) >= wire.Floor {
 			r.order(t, Order{Task: index.Task{Donor: t.Peer, Slice: s, Class: class, Evict: true}, Witnesses: witnesses})
 			return true
 		}
@@ -240,7 +238,7 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
 		case dialable(p) && r.pool.Dialable(victim) == 1:
 		case onlyDialable && !dialable(p):
 		default:
-			witnesses := r.witnessesFor(victim.Hash(), victim.Donors(), p)
+			witnesses := r.witnessesFor(victim, victim.Donors(), p)
 			if !dialable(p) {
 				witnesses = slices.DeleteFunc(witnesses, func(w *index.Peer) bool { return !dialable(w) })
 			}
@@ -285,7 +283,7 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 			continue
 		}
 		holders := append(slices.Clip(other.Donors()), roomy.Peer)
-		if len(r.witnessesFor(other.Hash(), holders, full.Peer)) >= wire.Floor {
+		if len(r.witnessesFor(other, holders, full.Peer)) >= wire.Floor {
 			r.order(roomy, Order{Task: index.Task{Donor: roomy.Peer, Slice: other, Class: class, Shift: true}})
 			return true
 		}
@@ -300,15 +298,16 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 // witnessesFor returns the holders whose copies would let p safely delete its own: counted donors that p can reach and
 // that outrank it. It respects the limit on copies in one network, so any three of them count as three copies. The
 // exception is p's own network, where p's copy does not count if three others are left.
-func (r *round) witnessesFor(hash manifest.Hash, holders []*index.Peer, p *index.Peer) (found []*index.Peer) {
+func (r *round) witnessesFor(s *index.Slice, holders []*index.Peer, p *index.Peer) (found []*index.Peer) {
 	x := r.x
+	hash := s.Hash()
 	belowAll := x.Enrols() && !p.Enrolled()
 	for _, w := range holders {
 		reachable := r.mayRelay || p.Reach.Meets(w.Reach)
 		if !w.Counted() || !reachable {
 			continue
 		}
-		seemsPinned := r.guessesPinned && w != p && r.now.Sub(w.EvictionFailedAt()) < refusalMemory
+		seemsPinned := r.guessesPinned && w != p && w.HoldsModelOf(s)
 		if !belowAll && !seemsPinned && !wire.Outranks(hash, w.ID, p.ID) {
 			continue
 		}

@@ -20,8 +20,9 @@ func (p Policy) Lack(x *index.Index, modelBytes int64) (lack wire.Lack) {
 		}
 		missing = min(uncopiedBytes, wire.Floor*modelBytes-capacityBytes(x, modelBytes, diskWithImports))
 	}
-	if p.KeepsSurplus || x.Settled {
-		short := belowFloor(x)
+	if p.KeepsSurplus || x.OutOfRoom {
+		// No surplus copy is evicted for a slice until that has a source.
+		short := slices.DeleteFunc(belowFloor(x), func(s *index.Slice) bool { return !p.KeepsSurplus && !x.HasSource(s) })
 		missing = max(missing, homelessBytes(x, short), unplaceableBytes(x, short, usableRoom(x, short)))
 	}
 	// Just after the last model is withdrawn, the index still has slices although modelBytes is zero.
@@ -39,7 +40,17 @@ func (p Policy) Lack(x *index.Index, modelBytes int64) (lack wire.Lack) {
 		slices.Sort(disks)
 		lack.DonorBytes = disks[len(disks)/2]
 	}
-	lack.Donors = int((missing + lack.DonorBytes - 1) / lack.DonorBytes)
+	// A new donor must have room for the largest needy slice, and can take only one copy of each.
+	shortBytes := max(modelBytes-sizeOf(x).distinctBytes, 0)
+	for _, s := range belowFloor(x) {
+		shortBytes += s.Bytes()
+		lack.DonorBytes = max(lack.DonorBytes, s.Bytes())
+	}
+	eachBytes := max(min(lack.DonorBytes, shortBytes), 1)
+	lack.Donors = int((missing + eachBytes - 1) / eachBytes)
+	if x.ReserveIsKept { // That is a share of the enlarged disk, which twice the share of the rest covers.
+		lack.DonorBytes = max(lack.DonorBytes, eachBytes+2*wire.ReserveBytes(eachBytes))
+	}
 	return lack
 }
 
@@ -158,6 +169,7 @@ func roomBeside(status *wire.Status, copies int, replaces string) int64 {
 	}
 	models := slices.Clone(status.Models)
 	for _, m := range status.Staged {
+		m.Name = StagedName(m.Name)
 		models = append(models, m.ModelStatus)
 	}
 	for _, m := range models {
@@ -176,3 +188,6 @@ func roomBeside(status *wire.Status, copies int, replaces string) int64 {
 	}
 	return roomBytes
 }
+
+// StagedName returns the name by which LackFor and RestartLackFor know a model's staged version.
+func StagedName(name string) string { return name + " (staged)" }

@@ -79,3 +79,37 @@ func TestStatusDoesNotBlameRoomWhereEmptyDonorsCannotAddACopy(t *testing.T) {
 		t.Errorf("status says %q", status.Why())
 	}
 }
+
+func TestAModelThatWaitsForItsSeedLacksNoDiskWhileSpareCopiesCanMakeWay(t *testing.T) {
+	w := newUnevenWorld(t, 1, false)
+	w.hold(w.publish(20), w.donors(5, 20, dialable)...)
+	w.publish(10)
+	w.Leave(w.seed)
+	if w.runFor(10); w.lack() > 0 {
+		t.Errorf("%d bytes are said to be lacking", w.lack())
+	}
+}
+
+func TestTheDonorsThatStatusAsksForAreEnoughForASmallModel(t *testing.T) {
+	w := newWorld(t, 1)
+	w.planner.Policy.KeepsSurplus = true
+	w.hold(w.publish(100), w.donors(3, 100, dialable)...)
+	w.publish(20)
+	w.settle()
+	lack := w.planner.Policy.Lack(w.Index, 120*sliceBytes)
+	w.donors(lack.Donors, int(lack.DonorBytes/sliceBytes), dialable)
+	w.settle()
+	if status := w.status(1); status.AtRisk > 0 || lack.Donors != wire.Floor {
+		t.Errorf("after a lack of %+v is met, the slices with 0, 1, 2... copies are %v", lack, status.ByCopies)
+	}
+}
+
+func TestAVersionThatIsStagedAgainGivesUpItsRoom(t *testing.T) {
+	m := wire.ModelStatus{Name: "m", Bytes: 100}
+	status := &wire.Status{Models: []wire.ModelStatus{m}, Staged: []wire.StagedStatus{{ModelStatus: m}}, DiskBytes: 650}
+	for _, replaces := range []string{"m", placement.StagedName("m")} {
+		if got := placement.LackFor(status, 100, replaces); got != 50 {
+			t.Errorf("in place of %s, %d bytes are lacking", replaces, got)
+		}
+	}
+}

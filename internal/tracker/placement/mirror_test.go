@@ -1,10 +1,12 @@
 package placement_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -33,11 +35,7 @@ func TestSpareCopiesMakeWayBesideMirrors(t *testing.T) {
 		w.publish(c.slices)
 		for i := 0; i < 600 && w.status(1).AtRisk > 0; i++ {
 			for _, o := range w.plan() {
-				witnesses := slices.DeleteFunc(o.Witnesses, func(p *index.Peer) bool {
-					return !slices.Contains(pinned, p) && !wire.Outranks(o.Slice.Hash(), p.ID, o.Donor.ID)
-				})
-				refuses := slices.Contains(pinned, o.Donor) || len(witnesses) < wire.Floor
-				if ref := o.Slice.Ref(); o.Evict && refuses {
+				if ref := o.Slice.Ref(); o.Evict && isRefused(o, pinned) {
 					w.tell(o.Donor, wire.News{Model: ref.Model, Failed: []uint32{ref.Index}})
 				} else {
 					w.obey([]placement.Order{o})
@@ -48,5 +46,78 @@ func TestSpareCopiesMakeWayBesideMirrors(t *testing.T) {
 		if status := w.status(1); status.AtRisk > 0 {
 			t.Errorf("%s: the new model's slices with 0, 1, 2... copies are %v", name, status.ByCopies)
 		}
+	}
+}
+
+// isRefused reports whether a donor would refuse an eviction, if some donors' copies are pinned.
+func isRefused(o placement.Order, pinned []*index.Peer) bool {
+	witnesses := slices.DeleteFunc(slices.Clone(o.Witnesses), func(p *index.Peer) bool {
+		return !slices.Contains(pinned, p) && !wire.Outranks(o.Slice.Hash(), p.ID, o.Donor.ID)
+	})
+	return slices.Contains(pinned, o.Donor) || len(witnesses) < wire.Floor
+}
+
+func (w *unevenWorld) runFor(seconds int) {
+	for range seconds {
+		for _, o := range w.plan() {
+			w.carryOut(o)
+		}
+		w.pass(time.Second)
+	}
+}
+
+func TestNoCopiesGoRoundInCirclesBesideFullMirrors(t *testing.T) {
+	w := newUnevenWorld(t, 1, false)
+	w.mirrors = w.donors(2, 80, dialable)
+	w.hold(w.publish(80), w.mirrors...)
+	w.donors(2, 90, dialable)
+	w.runFor(100)
+	w.publish(40)
+	w.runFor(600)
+	before := w.moves
+	if w.runFor(200); w.moves > before {
+		t.Errorf("%d more copies were fetched or deleted", w.moves-before)
+	}
+}
+
+func TestSpareCopiesMakeWayBesideADonorWithRoomForEverything(t *testing.T) {
+	repair := func(isMirror bool) error {
+		w := newUnevenWorld(t, 1, false)
+		small := w.donors(8, 36, dialable)
+		large := w.donors(1, 1000, dialable)
+		if w.mirrors = large; !isMirror {
+			w.mirrors = w.donors(1, 0, dialable)
+		}
+		for _, count := range []int{80, 40} {
+			w.hold(w.publish(count), large...)
+			w.runFor(100)
+		}
+		w.Leave(small[0])
+		w.runFor(100)
+		if short := w.status(0).AtRisk + w.status(1).AtRisk; short > 0 {
+			return fmt.Errorf("%d slices stay short of copies", short)
+		}
+		return nil
+	}
+	if err := repair(true); err != nil {
+		t.Errorf("beside a mirror, %v", err)
+	}
+	knownbug.Shows(t, "large-enrolled-donor-pins-spare-copies", repair(false), "slices stay short of copies")
+}
+
+func TestASliceThatFitsOnOneDiskStopsNoEvictionForARepair(t *testing.T) {
+	w := newUnevenWorld(t, 1, false)
+	m := w.publish(2)
+	w.publishLumpy(1, 100)
+	// Each small disk is full. The first slice has four copies, and the second has three until one donor dies.
+	for i, p := range w.donors(7, 1, dialable) {
+		w.tell(p, wire.News{Model: m.Name, Held: []uint32{uint32(i / 4)}})
+	}
+	w.donors(1, 100, dialable)
+	w.runFor(10)
+	w.Leave(w.Donors()[6])
+	w.runFor(10)
+	if err := w.shortfall(); err != nil {
+		t.Error(err)
 	}
 }

@@ -162,8 +162,12 @@ type round struct {
 	keepsAll bool
 	// mayRelay means that the search for room now allows witnesses that need a tracker's relay.
 	mayRelay bool
-	// guessesPinned means that it now allows witnesses of lower rank that have lately refused an eviction.
+	// guessesPinned means that it now allows witnesses of lower rank that hold a whole model.
 	guessesPinned bool
+	// servesLeftovers means that needier slices than those that are being served have found no room.
+	servesLeftovers bool
+	// foundNoRoom means that some promised copy has no room, and that none can be made for it.
+	foundNoRoom bool
 	// anyInUse means that chats are using some model.
 	anyInUse bool
 	// inOutage means that many donors have gone together, and may yet come back.
@@ -207,7 +211,7 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 
 	orders = slices.Concat(counted.orders, uncounted.orders, p.rescue(x, now))
 	followed := len(counted.takers.all)+len(uncounted.takers.all) > 0
-	x.Settled = len(counted.takers.all) > 0 && x.Tasks() == 0
+	x.OutOfRoom = counted.foundNoRoom && x.Tasks() == 0
 	waiting := counted.waiting || uncounted.waiting
 	return orders, followed && idle && !waiting && len(orders) == 0
 }
@@ -269,21 +273,20 @@ func (r *round) serveInTurn(priority int) {
 }
 
 // serveLeftovers is like serve, for slices below the floor while needier ones lack room. It uses only the donors that can take none
-// of those, now or after the evictions that are under way, and evicts nothing.
+// of those, now or after the evictions that are under way.
 func (r *round) serveLeftovers(priority int) {
 	needier := slices.DeleteFunc(r.short(), func(s *index.Slice) bool { return r.pool.Copies(s)+r.pool.Incoming(s) >= priority/heats })
 	for i := range r.takers.all {
 		t := &r.takers.all[i]
 		mayGainRoom := r.pool.Clearing() > 0 || t.evictionRests
-		t.reserved = t.roomBytes > 0 && slices.ContainsFunc(needier, func(s *index.Slice) bool {
+		t.reserved = (t.roomBytes > 0 || mayGainRoom) && slices.ContainsFunc(needier, func(s *index.Slice) bool {
 			anyRoom := vacancy{inReserve: mayUseReserve(r.x, s, r.pool.Copies(s)), displaces: true}
-			return (mayGainRoom || t.fits(s, anyRoom)) && mayHold(r.pool, t.Peer, s)
+			return (mayGainRoom || t.fits(s, anyRoom)) && r.worthClearing(t.Peer, s)
 		})
 	}
-	keptAll := r.keepsAll
-	r.keepsAll = true
+	r.servesLeftovers = true
 	r.serve(priority)
-	r.keepsAll = keptAll
+	r.servesLeftovers = false
 	for i := range r.takers.all {
 		r.takers.all[i].reserved = false
 	}
@@ -412,6 +415,7 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	}
 	hasRoom := taker != nil || makingRoom || r.makeRoom(s, task.Class, level) || r.evictStaged(s, task.Class, level)
 	if !hasRoom {
+		r.foundNoRoom = r.foundNoRoom || level < r.floor
 		r.clearsInVain = r.clearsInVain || (level < r.floor && r.couldClearFor(s))
 		return missed
 	}

@@ -50,7 +50,7 @@ func (r *round) shed(t *taker) bool {
 		if mustStay || t.roomBytes+s.Bytes() > reserveBytes(t.Peer) {
 			continue
 		}
-		if witnesses := r.witnessesFor(s.Hash(), s.Donors(), t.Peer); len(witnesses) >= wire.Floor {
+		if witnesses := r.witnessesFor(s, s.Donors(), t.Peer); len(witnesses) >= wire.Floor {
 			r.order(t, Order{Task: index.Task{Donor: t.Peer, Slice: s, Class: wire.ClassExtra, Evict: true}, Witnesses: witnesses})
 			return true
 		}
