@@ -249,6 +249,12 @@ It has been replaced, but what these pages found about swarms still holds.
 - [signing](leads/signing.md): Leads on the operator's side, at f3d3f908.
 - [storm-424](leads/storm-424.md): Four alarms of storm 424.
 - [storms-after-the-fixes](leads/storms-after-the-fixes.md): Four storms after the fixes to 82c33128.
+- [keeping](leads/keeping.md): A volunteer's stored data, privacy and caps, at b264c072.
+- [connectors](leads/connectors.md): Leads, and what held: clients, templates and web connectors (at b264c072).
+- [branches](leads/branches.md): Leads on forks, revocations and seeds.
+- [anchors](leads/anchors.md): Stores, witnesses and leaving: what held, and leads.
+- [repairs](leads/repairs.md): Leads on placement, repair and `status`.
+- [storms-511-and-512](leads/storms-511-and-512.md): Two storms with restores and revocations, at b264c072.
 
 ## Bugs
 
@@ -262,6 +268,12 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [9.12-rare-slice-with-no-tracker-or-seed](bugs/9.12-rare-slice-with-no-tracker-or-seed.md): With neither a tracker nor a seed, a chat in a swarm of thousands can miss a rare slice whose holder is alive.
 - [9.14-gpu-guard-not-run-again](bugs/9.14-gpu-guard-not-run-again.md): The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
+- [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
+- [large-enrolled-donor-pins-spare-copies](bugs/large-enrolled-donor-pins-spare-copies.md): Beside one very large enrolled donor, some spare copies never make way for a repair.
+- [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
+- [refused-change-from-a-spare-stops-a-model](bugs/refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model until `catch-up`.
+- [refused-change-stops-a-model-at-the-second-tracker](bugs/refused-change-stops-a-model-at-the-second-tracker.md): A change that the swarm has refused stops a model at the second tracker.
+- [revoking-with-host-stopped-misses-earlier-builds](bugs/revoking-with-host-stopped-misses-earlier-builds.md): A donor that is revoked while no tracker answers is still served by nodes of 82c33128.
 - [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle donor and busy holders, or a tracker that orders nothing.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
 - [wiped-chatter-changes-a-conversations-version](bugs/wiped-chatter-changes-a-conversations-version.md): After a chatter loses its disk, an API conversation goes on with another version.
@@ -452,8 +464,10 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [11.3-probes-test-on-a-starved-machine](bugs/11.3-probes-test-on-a-starved-machine.md): `TestProbesCrossEveryPath` failed on a starved machine.
 - [11.3-silent-witness-test-fails-when-starved](bugs/11.3-silent-witness-test-fails-when-starved.md): `TestSilentWitnessIsPassedOver` could fail on a starved machine.
 - [a-move-overwrote-a-tuned-copy](bugs/a-move-overwrote-a-tuned-copy.md): `export --move` overwrote a file that had replaced an imported one.
+- [absent-seed-is-called-lack-of-disk](bugs/absent-seed-is-called-lack-of-disk.md): While the seed was away, `status` asked an enrolled swarm for disk that it did not need.
 - [address-change-fails-web-chat](bugs/address-change-fails-web-chat.md): A chat with a web model failed when the laptop got another address.
 - [adopted-copies-count-unsynced](bugs/adopted-copies-count-unsynced.md): A donor vouched for its owner's chat weights that had just been copied and had not reached the disk.
+- [advised-donors-are-not-enough](bugs/advised-donors-are-not-enough.md): `status` said that one more donor would be enough, where three were needed.
 - [alert-is-silent-with-no-donors](bugs/alert-is-silent-with-no-donors.md): With no donor left, a restart of `host` silenced the guide's only alert.
 - [allow-origin-with-slash-does-nothing](bugs/allow-origin-with-slash-does-nothing.md): `allow-origin https://chat.example/` was accepted, but allowed nobody.
 - [alt-arrow-moves-one-letter](bugs/alt-arrow-moves-one-letter.md): Alt-Left moved by one letter, on terminals that send it as Esc and Left.
@@ -594,10 +608,10 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [donor-hides-old-slice-from-its-former-holder](bugs/donor-hides-old-slice-from-its-former-holder.md): A holder never told a neighbour of a slice that the neighbour had once had itself.
 - [donor-hides-own-models](bugs/donor-hides-own-models.md): Under `donate`, the APIs hid a withdrawn model that the owner had pulled.
 - [donor-ignores-lowered-cache](bugs/donor-ignores-lowered-cache.md): Under `donate`, or with nothing running, a lowered `cache` deleted nothing.
-- [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
 - [donor-on-btrfs-deletes-and-refetches](bugs/donor-on-btrfs-deletes-and-refetches.md): On btrfs, a donor at its headroom deleted slices and fetched them again, over and over.
 - [donor-revoked-before-the-upgrade-stays-in](bugs/donor-revoked-before-the-upgrade-stays-in.md): A donor that 82c33128 had revoked by its id stayed in the swarm.
 - [donor-with-one-connection-serves-nobody](bugs/donor-with-one-connection-serves-nobody.md): Donors at `max-connections 1` served hardly anybody.
+- [donors-churn-beside-full-mirrors](bugs/donors-churn-beside-full-mirrors.md): Beside full mirrors, donors evicted and fetched the same slices for ever.
 - [donors-first-stream-is-silent](bugs/donors-first-stream-is-silent.md): A donor's first streams gave no sign of life while its chatter started.
 - [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
 - [dot-matches-a-carriage-return](bugs/dot-matches-a-carriage-return.md): A pattern's `.` passes the validation for a carriage return.
@@ -656,6 +670,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [force-outlives-its-command](bugs/force-outlives-its-command.md): `config disk --force` also forced a later, unforced change.
 - [force-takes-an-import-for-a-safe-copy](bugs/force-takes-an-import-for-a-safe-copy.md): `config disk --force` left slices only in an imported file, and kept those that the seed had.
 - [force-takes-one-slice-for-a-version](bugs/force-takes-one-slice-for-a-version.md): `--force` deleted a last copy because the seed proved another slice of that version.
+- [force-takes-three-imports-for-a-safe-copy](bugs/force-takes-three-imports-for-a-safe-copy.md): `config disk --force` took three imported files for as safe as the seed.
 - [force-trusts-a-dead-donor](bugs/force-trusts-a-dead-donor.md): `--force` deleted last copies because the tracker still named a dead donor.
 - [force-trusts-a-seed-whose-file-is-gone](bugs/force-trusts-a-seed-whose-file-is-gone.md): `--force` took last copies for spare ones, although the seed's file had been deleted.
 - [force-trusts-a-seed-with-a-damaged-file](bugs/force-trusts-a-seed-with-a-damaged-file.md): `--force` deleted a listed model's last copies because the seed proved another of its slices.
@@ -724,6 +739,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [ignored-request-fields](bugs/ignored-request-fields.md): Some fields of a request were accepted and then ignored.
 - [imatrix-quantisation-is-passed-over](bugs/imatrix-quantisation-is-passed-over.md): `hf:OWNER/REPO` chose the F16 file if the Q4_K_M's name ended in `-imatrix`.
 - [import-beside-copy-reports-less](bugs/import-beside-copy-reports-less.md): Beside `import --copy` or `rm`, an import reported less than the whole model.
+- [import-is-an-anchor-beside-an-old-donor](bugs/import-is-an-anchor-beside-an-old-donor.md): Beside a donor of 82c33128, an imported file was still an anchor.
 - [import-never-counts-after-a-full-disk](bugs/import-never-counts-after-a-full-disk.md): A donor that started on a full disk never counted its imported file.
 - [import-refuses-unfinished-download](bugs/import-refuses-unfinished-download.md): `import` refused an unfinished download, and the name that `export` had been given for a split model.
 - [import-takes-an-earlier-export](bugs/import-takes-an-earlier-export.md): `export` of a model in parts left an earlier file under the name that it was given.
@@ -910,7 +926,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [new-server-keeps-old-seed-address](bugs/new-server-keeps-old-seed-address.md): After a move to a server with another tracker's key, invites still had the old server's address for the seed.
 - [new-swarm-keeps-stolen-keys](bugs/new-swarm-keeps-stolen-keys.md): The new swarm that an operator started after the theft of the root key had the stolen tracker and seed keys.
 - [new-swarm-keeps-stolen-tracker-key](bugs/new-swarm-keeps-stolen-tracker-key.md): A new swarm kept the tracker's stolen key if the thief had removed the operator's seed.
-- [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [newcomer-starves-behind-honest-crowd](bugs/newcomer-starves-behind-honest-crowd.md): A newcomer's chat failed behind a dozen honest chats at its only holder.
 - [ninth-publish-releases-unserved-model](bugs/ninth-publish-releases-unserved-model.md): After nine publishes of one name with the seed down, `ban` announced a version that nobody could serve.
 - [notice-calls-genuine-version-withdrawn](bugs/notice-calls-genuine-version-withdrawn.md): A machine that had only the notice of a theft called the current version withdrawn, and `rm --withdrawn` deleted it.
@@ -956,6 +971,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [overlapping-tags-forge-control-tokens](bugs/overlapping-tags-forge-control-tokens.md): A message's text became control tokens where a family's tags can overlap.
 - [overloaded-tracker-counts-dead-donors](bugs/overloaded-tracker-counts-dead-donors.md): An overloaded tracker did not replace a dead donor's copies for three minutes.
 - [overlong-zero-ends-other-chats](bugs/overlong-zero-ends-other-chats.md): Two tokens under a schema crashed llama.cpp, and ended everybody's chats with that model.
+- [oversized-slice-stops-evictions-for-repair](bugs/oversized-slice-stops-evictions-for-repair.md): A new slice that fitted on only one donor stopped every eviction for a repair.
 - [overwritten-import-evicts-other-model](bugs/overwritten-import-evicts-other-model.md): `pull` and `export` of a model whose imported file had been overwritten evicted every other model.
 - [overwritten-import-excuses-small-cache](bugs/overwritten-import-excuses-small-cache.md): A mistyped `cache` deleted a pulled model, if that had once been imported from a file that was since overwritten.
 - [overwritten-import-hides-every-other-model](bugs/overwritten-import-hides-every-other-model.md): One overwritten import shut a volunteer out as a source of all its models.
@@ -1042,6 +1058,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [quoted-call-in-a-tag-is-made](bugs/quoted-call-in-a-tag-is-made.md): A call that Llama only quoted was made again, if a tag, a bracket or a comma ended its line.
 - [quoted-call-is-made](bugs/quoted-call-is-made.md): A tool call that the model only quoted, with the real token, was made.
 - [quoted-function-tag-fails-reply](bugs/quoted-function-tag-fails-reply.md): An answer that quoted `<function=NAME>` failed.
+- [quoted-invite-is-refused](bugs/quoted-invite-is-refused.md): An invite from a mail or a chat was refused as mistyped.
 - [quoted-json-becomes-a-call](bugs/quoted-json-becomes-a-call.md): Llama's prose that quoted the JSON of a call became a call.
 - [quoted-plural-fails-a-meant-call](bugs/quoted-plural-fails-a-meant-call.md): A meant call failed after a word such as 'docs' in single quotes.
 - [random-refusals-fail-a-chat](bugs/random-refusals-fail-a-chat.md): A web server that refuses most requests at random, and does not say for how long, fails a chat.
@@ -1063,8 +1080,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [refusals-have-openais-form](bugs/refusals-have-openais-form.md): Some refusals had OpenAI's form in Anthropic's and Ollama's APIs.
 - [refused-ban-is-reported-as-sent](bugs/refused-ban-is-reported-as-sent.md): A ban that a tracker refused was reported as sent.
 - [refused-catalogue-counts-as-confirmed](bugs/refused-catalogue-counts-as-confirmed.md): A chatter that had refused a tracker's catalogue still called its own confirmed.
-- [refused-change-from-a-spare-stops-a-model](bugs/refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model on the server.
-- [refused-change-stops-a-model-at-the-second-tracker](bugs/refused-change-stops-a-model-at-the-second-tracker.md): A change that the swarm had refused stopped a model at the second tracker.
 - [refused-copy-evicts](bugs/refused-copy-evicts.md): An `import --copy` that was refused had already evicted an older version.
 - [refused-init-replaces-node-keys](bugs/refused-init-replaces-node-keys.md): A `share` or `init` that failed, because `operator/` was on a drive that was away, replaced the tracker's and the seed's keys.
 - [refused-leave-takes-last-copies-offline](bugs/refused-leave-takes-last-copies-offline.md): A `leave` that refused had already removed the donor's service, so the copies that it kept were served to nobody.
@@ -1109,6 +1124,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [responses-ignore-a-request-for-encrypted-reasoning](bugs/responses-ignore-a-request-for-encrypted-reasoning.md): A client that asked for encrypted reasoning lost the model's reasoning.
 - [responses-ignore-a-request-for-log-probabilities](bugs/responses-ignore-a-request-for-log-probabilities.md): A request for log probabilities in `include` was ignored.
 - [responses-joins-two-messages](bugs/responses-joins-two-messages.md): `responses` ran two messages of the assistant together.
+- [restaging-is-said-not-to-fit](bugs/restaging-is-said-not-to-fit.md): `publish --staged` said that a model would not fit, counting the staged version that it replaced.
 - [restart-displaces-withdrawn-model](bugs/restart-displaces-withdrawn-model.md): While a donor with free room was restarting or on probation, a new model could delete a withdrawn one's last copies.
 - [restart-forgets-last-use](bugs/restart-forgets-last-use.md): After a restart the cache evicted the model that was used last, and kept one that was never used.
 - [restart-skips-hand-over](bugs/restart-skips-hand-over.md): If the tracker was restarted or paused during `leave`, the donor stopped handing on, and deleted its copies.
@@ -1169,6 +1185,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [rm-with-a-stale-catalogue-deletes-current](bugs/rm-with-a-stale-catalogue-deletes-current.md): `rm MODEL@OLD` still deleted the current version's weights if it was the first command since the replacement.
 - [rm-with-full-cache-leaves-nothing-offline](bugs/rm-with-full-cache-leaves-nothing-offline.md): With a full cache, `rm MODEL@OLD` deleted the old header and could not store a longer new one.
 - [rolled-back-server-confirms-a-replaced-version](bugs/rolled-back-server-confirms-a-replaced-version.md): A server that was rolled back to a snapshot confirmed a replaced version.
+- [roomy-mirror-still-pins-spare-copies](bugs/roomy-mirror-still-pins-spare-copies.md): Beside a mirror of every model, spare copies still never made way for a repair.
 - [roots-host-locks-the-service-out](bugs/roots-host-locks-the-service-out.md): Root's `host` left a new `seed/` to root, and the service did not start.
 - [roots-service-reads-every-file](bugs/roots-service-reads-every-file.md): The service that root installed was less confined than the packaged one.
 - [rotate-key-prints-secret-invite](bugs/rotate-key-prints-secret-invite.md): In a closed swarm, `rotate-key` passed off the operator's secret invite as "the new invite".

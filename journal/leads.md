@@ -6,28 +6,19 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 
 ## Copies, repair and leaving
 
-- If a drive goes while an heir is still fetching, `leave` has not ended after 300 s (seen).
-- One file whose sync keeps failing should keep its donor from counting.
-- A drive with another donor's slices that is mounted after the start is not checked.
-- With the seed dead and three donors at `max-connections 1`, 7 of 16 private chatters failed (seen).
 - In a short storm, one turn took 69 s after its version was replaced, and was answered rightly (seen).
-- A donor whose whole disk could hold a needy slice, but whose free and surplus room could not, may still evict and fetch a spare copy for ever.
 - Surplus copies now go before a retired model, one eviction for each needy slice in a round. Large slices therefore wait while small ones are evicted on every donor (seen: 17 s for seven slices of 1 MB, among spare copies of 21 kB).
 - A donor's time of owing runs on after an order is called off, so ten minutes later a new slice should no longer wait for its free room. That can cost a retired model only its spare copies.
 - Copies that use room which needier slices cannot use should displace a retired model even where a surplus copy could be evicted. That too spares its last copies.
 - The search among the slices of one priority ends after 32 misses in a round. Where most fit nowhere, the others should be copied at a trickle.
-- If two listed models share a slice, and only one of them is much used, full donors may evict and fetch that slice for ever.
 - Where nobody was trusted, disks ended 51% to 62% full, since spare copies are made while a model's first three are still arriving (seen).
 - While the tracker is of 10a2536 or older and a model has been withdrawn, an upgraded donor's `leave` keeps slices that others have too (seen).
 - With a retired model on full disks, up to 15 slices stayed at two copies for 30 to 50 s beside surplus copies, since orders kept going to donors that offered the room of last copies again (seen).
 - A donor asks the witnesses for retired slices one after another, so among hundreds of far donors that search should outlast its order.
-- Where donors are trusted, retired slices make way at random, so some are down to one copy while others have five (seen). One donor's death then ends that version.
 - While a donor withholds the room of a retired model, which lasts up to ten minutes, a lowered cap sheds listed slices without looking for retired spare copies again.
 - A tracker remembers the holders of only four retired versions, of all models together. Beyond that, a chat depends on what donors know of each other.
-- An interrupted `config disk --force` should leave the lower cap in force but unsaved, so that the old one returns at a restart.
 - `leave` deleted nothing for over a minute while all live donors were full, probably waiting for a dead donor that had had room (seen).
 - While a listed manifest is missing, `leave --delete-replaced` should still need witnesses, and no retired model's week ends.
-- On a read-only disk, `leave` should blame the want of another copy, and advise `--force`.
 - A donor that changes network keeps its old one in the tracker's count until its session ends.
 - A seed called a slice damaged for a moment, when a command had deleted `HASH.chunks` just before the seed took up the new catalogue (seen).
 - In one outside storm, 73 of a chatter's files went at a remount after disk errors. The store logged no deletion, so the file system's own repair is suspected (seen).
@@ -44,36 +35,25 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - A damaged file of a retired version that is found after a `discard` waits for the hourly sweep.
 - A donor judges anchors by the newest catalogue that it has. If it and all of its trackers are cut off from a revocation, it still takes that donor's proof.
 - One donor fills at 170 slices a second on loopback, whatever their size (seen).
-- Where nobody is trusted, [a repair can strand the last room](bugs/untrusted-surplus-blocks-repair.md) (seen). That did not show in 100 swarms of placement alone. Donors offer the room of retired copies that no anchor can prove, so the tracker may plan with room that is not there.
+- Donors offer the room of retired copies that no anchor can prove, so the tracker may plan with room that is not there.
 - A donor whose download fell to 20 kB/s delayed a small web model's three copies to 68, 124 and 126 s, against 64 s before [first copies had one window](off-the-seed.md) (seen). One donor's share has been capped since, and that was not timed. A seed that chats keep busy should have the same tail.
 - `leave --force` deletes a stopped donor's files without a permit of package `retain`.
 - An audit that is reading a slice just as the donor deletes it should count as failed.
-- With nobody trusted, tight disks and donors of uneven speed, a second model may never reach three copies, so `release --when-ready` waits for ever (seen in the planner alone).
-- Where only donors of 9144a3cb could take a staged slice, `status` gives the cause as a lack of room.
 - A staged model cannot be imported before its release. A mirror deletes no other model's slices for a new version of its own, and only warns.
 - With tight disks, 1,612 slices that have no copy and 30 chats, only 68 got one in ten minutes, of 340 that the seed could send (simulated).
 - All web servers share one lane of each donor's first copies, so a slow one may hold up another's model.
-- A trusted donor's imported file is an anchor for a retired version, although another program, such as Ollama, may delete it at any time.
 - A full donor may lose staged copies while a donor with free room is resting after a failure.
 - A halted donor counts as full, so it deletes a staged copy on its leader's order, with an anchor's proof, whatever room it has.
 - A requester that never asks for a slice's last chunk keeps it "unsent" at a seed once the record expires, so repeats that can wait go on waiting.
 - Three copies end 5 s after the roofline at 1 Gbit/s (seen). [The idle seed could send the last ones](passing-on.md).
 - A tracker that restarts has [its savings for upkeep](upkeep.md) anew.
 - A staged `real-launch` has only been simulated.
-- `status` leaves imported files out of the disk that it says is lacking. It asked for 15 MB while every slice had three copies (seen).
-- With the seed away, staged copies yield in random order, so one slice may be left with one copy while another has three.
 - On a starved machine with slow syncs, a repair behind a silent first tracker left 845 to 1,100 of 2,020 slices undone after 80 s, against 2 to 784 on 9144a3cb, in four pairs of runs (seen). On a tmpfs it took 32 s, against 36 s. The cause is not known.
-- With 200 new donors that have room for one slice each, and nobody enrolled, spare copies filled every disk, and the last slice [stayed at one copy](passing-on.md) (seen in one run of three). Trials are the likely cause.
 - Where nobody is trusted, the storm's trial of halved caps takes no account of room, so a short storm can fail there (seen).
-- Where nobody is trusted and a repair only just fits, `status` can call the stuck slices queued, and say that no disk is lacking (seen).
 - In storms 280132 and 280134, one right `run` on llama.cpp, through a cache smaller than its model, took 23 and 15 s where 1 to 5 s is usual (seen). The cores had almost no idle time.
-- `config disk --force` on a paused donor can ask nobody, and deleted 43 last copies (seen).
-- `rm MODEL` ends an import with no hand-over. For `leave`, a web server proves only one slice of a whole import.
 - A tracker cannot see a double of an import, so none makes way for a repair.
-- Withheld retired room waits out its timer when the anchor that returns is a web server.
 - Orders and mirrors of a web model always count as having a source. A trial, or another tracker's order, is not raised to a repair.
 - With the seed stopped, its file counts as an importing donor's copy. Off Linux, files have no marks, and proofs read through the cache.
-- A tracker leaves a suspect out even where it is a slice's only holder.
 
 ## The scheduler
 
@@ -106,17 +86,14 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - `service install` refuses weights that the user can read only through a group or an ACL, and checks nothing while a linked drive is unmounted. A confined service should not see a `--config` file that has been replaced.
 - Guests can still be shut out by a model that became whole with no mark of theirs, as when a fill ends after an upgrade.
 - A donor that is moved while its drive is full keeps its old path in `.donated`, and an earlier build's `leave` leaves that mark behind (both seen).
-- llama.cpp's libraries are in the user's cache folder, so a program that cleans caches should stop offline chats after `pull --all`.
-- With `monthly-cap` set, a garbled `traffic.json` stops even `list` (seen).
 - A refused `import --copy` of a file with another header still fetches the published header, which can evict that many bytes.
 - A chatter's first start syncs 16 times, one after another, before its first chunk. On a busy disk that took 10 s (seen). The spare files could be saved in the background.
 - Saved contexts are deleted only when a real model loads, so `--private` with no such chat leaves them.
-- A chat that loads a saved context of over 256 MB could make another's template pass for a runaway, and so end llama.cpp's process.
-- `generate` still replaces a synthetic model, even a published or moved one.
 - A snapshot that the system does not show can still cost a cache 256 MB an hour.
-- A private chatter uses a stand-in on its own LAN while no tracker answers. Fetching the rest of a model shows its holdings to its sources.
+- A private machine's `pull` shows its sources what was missing.
+- After a plain `import`, a cache that is over its cap should evict dense weights that another model shares before that model's experts.
+- A failed sync ended three of four chats on llama.cpp, with an explicit error (seen).
 - llama.cpp's own read of an imported file, `import` itself, and the sync before a donor's proof have no time limit.
-- `sudo export --move` to a folder that the service's user cannot enter succeeds, and the service then lacks the model.
 - In a cache too small for two groups of slices, a chat that needs a download waits for another chat's. On a GPU, a download keeps the model's turn.
 
 ## Versions and conversations
@@ -128,12 +105,6 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 ## The chat page and the terminal
 
 - A message that fills all but one row of the terminal repeats its first line in the scrollback at each key (seen).
-- `unlimited` is refused as a flag, and `config` shows it as 0, which it then refuses (seen).
-- In the terminal, Shift-Left types a D (seen), and a line in which PageUp, Insert, F1 and F5 had been pressed was not sent (seen once).
-- If the page's connection breaks and the node then loses the reply, that turn shows its error. It should lack the note that later replies will not see it.
-- A `serve` that was told to donate does not donate after its next start, and starting to donate ends a reply in progress (seen). The data folder is unlocked for a moment then, and the process should exit if another command takes it.
-- A tab follows one reply at a time, so Send waits in its other conversations (seen).
-- `config monthly-cap 100` is saved as 100 bytes, with only a note (seen).
 
 ## Prompts, tool calls and the APIs
 
@@ -143,20 +114,17 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - A template that has a known family's signature is never searched for other tags, so a further family that borrows a signature should show its own markup as content.
 - A pattern with `(?m)` is refused (seen). Under a class such as `\p{L}`, a model can write `ü`, but should be unable to write it as an escape.
 - go-openai gives up after 300 lines that have no data, which should take 25 minutes of waiting for a first token.
-- An enclosed answer keeps its tags if a space follows `<answer>`, and its closing tag if the prompt has opened it (both seen, with made-up templates).
 - With reasoning turned off, an answer that begins with `<think></think>` loses those tags (seen).
 - The dummy `context` of Ollama's `generate` is -1, which a client that reads unsigned numbers should fail to decode.
 - Nobody has measured how often a trained model quotes a call with the real token, or means one that it spells. Others' reports show the first.
 - A model may copy the "NAME: " that is put before an earlier reply which has a `name`.
-- Only generated vocabularies have been tried. The noncharacter that breaks a quoted tag would stay in the prompt if a BPE merge joined it to a neighbour, as one can before a name such as `|im_start|`.
+- Only generated vocabularies have been tried.
+- A NaN that arises and vanishes within one expert, or within a GPU's attention, is not seen.
 - Llama's whole-answer `{"type": "function", "name": ...}`, a list of calls (even after `<|python_tag|>`) and a call with a trailing `;` fail the reply (seen). Nobody has measured how often Llama writes them.
 - A call in plain text fails if words follow it, even words after a stop string.
 - An earlier turn that has words and a call shows a model with plain-text calls a form that fails if it is copied.
 - A closing `</answer>` with words after it stays in the content, even if it is a token (seen in plain text).
-- A real call is made if a limit on tokens cuts its quotation's closing fence short (seen).
 - A spelled `<think>` with a real `</think>` leaves the reasoning in the content (seen; the reference says so).
-- A model's U+FDD2 comes as U+FFFD (seen).
-- A request whose template or schema runs away ends llama.cpp's process, and with it the other chats with that model.
 - With a GPU or Apple's Accelerate, and for DeepSeek V4, a prompt's batches are still large, and computed one after another.
 - A chat cannot reuse a system prompt from another chat that is still running.
 - Gemma 4's and Mistral's markup was tested on their real templates, but with no trained model. Mistral Small 3.2's `[CALL_ID]` is not read.
@@ -164,11 +132,8 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - The newest node-llama-cpp, 3.22.3, has no `qwen4moe`.
 - While a model unloads to make room for another, `ps` and new chats wait, for up to 5 s.
 - In one run of `TestRealClients`, llama.cpp's process stalled as it loaded, and could not be killed for 30 s; one chat failed, and the others went on (seen). Programs of far higher priority filled some of the machine's cores, so a thread may have starved on one. 24 more runs passed.
-- **In a quantised model, a NaN early in the prompt is flushed to zero and leaves finite logits,** so the reply does not fail (seen).
-- The memory of one grammar step in llama.cpp has no bound.
+- The memory of one grammar step in llama.cpp has no bound, though one of 25 s added only 17 MB (seen).
 - A limit that cuts a quotation whose opening is doubtful still makes a call that has a line of its own.
-- Nothing checks that a template shows the list of tools. A template that lower-cases a message could complete a tag. The property test of forged tags looks at text, and not at tokens.
-- Functionary's calls come as content. `think: true` lowers GLM and Kimi from max to high, and `reasoning_effort` overrides `enable_thinking: false`.
 
 ## The network
 
@@ -178,7 +143,6 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - With `GOMEMLIMIT=24MiB` and slices of 20 MB, three honest chats took 47 s and not 3 s, since the guard on memory broke their connections (seen). At the default limit, slices of 700 MB broke none.
 - A newcomer's chat waited 71 s behind 14 others at a slow seed (seen). A larger crowd may make it fail.
 - While one file of a web server always got 503, another of the same server came at a quarter of its speed, since the refusals lower their common limit on requests (seen). The chat on the busy file failed in the usual minute, and its retries were no more than one in 8 s afterwards.
-- The hub's limit can last five minutes, and a pull gives up after its patience of one.
 - A seed that stands in for the trackers still takes 256 members from one network, and one IP address still gets 256 connections to a tracker.
 - `HF_PROFILE` is not read, and a token from a browser login is not renewed.
 - `share` waits out the hub's limit silently while it looks a name up (`publish` says so).
@@ -200,17 +164,13 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - While no tracker answers, a chatter that has `no-lan` gives no manifest to a machine that names it with `config peer` (seen).
 - On Linux, each request that changes something reads all of `/proc/net/tcp` to find its owner. With 166,000 sockets on the machine that took 0.8 s (seen).
 - In storm 270411, `kestrel_trackers` [did not read 0](outside-check-5.md#a-banned-chatter-that-seemed-to-keep-a-tracker) for 15 s after both trackers had refused a banned chatter (seen).
-- Five minutes after `Retry-After: 3600`, one more request reaches the web server (seen, at 82c33128 too).
-- Throttled UDP still fails a chat whose holders are reached only through NAT. A mirror behind a symmetric NAT uses no relay.
-- Separate processes on one data folder each take the whole `max-upload`.
+- A mirror behind a symmetric NAT uses no relay.
 - At a load average of about 400, `TestASeedWithNoLimitShowsItsUpload` and `TestStrangersUseUpOnlyTheirOwnReadings` each timed out once (seen). Both need a certain speed: a pull within one heartbeat, and over 128 proofs a second, which now come from the disk.
 
 ## The operator's commands
 
-- Root's `host`, in a service's folder that has no `seed/`, left that to root, and the service did not start (seen).
 - A name that 0c4d4d6 withdrew, or that was withdrawn after a backup, has no record in the folder. To use it again should turn `withdrawn` into `replaced`.
 - A replacement that 0c4d4d6 signed while the seed was down should be announced by the first `ban` after the upgrade, although nobody serves it.
-- `invite NAME` in a folder that is behind should print an invite that the swarm has revoked, since it signs nothing.
 - If `trackers --add` is run on the old server, which is then restarted, its seed takes the new address for its own and should not pause.
 - A seed tries a former server for a day, at last every five minutes. One that returns later, or between two tries, should confirm its old catalogue meanwhile.
 - After a move, `status --join` with the old invite asks the old tracker, and shows no copies (seen).
@@ -219,9 +179,7 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - `advertised-seed` is not in the guide's backup, so after a restore `host` should replace such an address once.
 - A server that moves with both node keys lost leaves the dead seed listed beside the new one (seen). Chats worked.
 - After a move by name without `trackers --add`, the two seeds still share an id, so a new model should get no copies until the old server is stopped.
-- With several seeds, or in a restored folder, a replacement whose file is away is still announced.
 - While one model waits for its file, `publish` of another says that the seed is out of reach, although its change does go out (seen). That model has no usage profile meanwhile.
-- A tracker on a disk that was rolled back to a snapshot should take its seed's word at once, and confirm an old catalogue until a donor connects.
 - The lab and the in-process tests still make swarms whose public invite has no ticket (`publish.Init`), so they leave out one signature in each handshake.
 - Sending a long catalogue to a tracker still has 10 s, so over a slow uplink a command should report that the tracker did not get it.
 - An invite with a line of text after it, or wrapped with spaces or `> `, is refused as "cut short or mistyped". One in `_underscores_`, or with a capital K, is refused too.
@@ -229,13 +187,7 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - An old server still does not stop if the new one has both revoked its invite and rotated the signing key before the name moves.
 - A listed tracker that trickles its catalogue holds up each of the operator's commands for three minutes, `trackers --remove` too.
 - A full tracker treats an operator's visit like any chatter's. It displaces a peer, or is refused and then passes for silence before signing.
-- After `rotate-key --stolen-folder`, `enrol --present` cannot enrol the same donors again, and says that no donor is here (seen).
-- `release --when-ready` in a restored folder waits for a cancelled version, and does not say to run `catch-up` (seen).
 - `kestrel peers NETWORK` lists at most 1,024 peers, and does not say so.
-- Holding back a replacement still rests on a file's change time after a snapshot is rolled back. With a second seed listed, a replacement whose file is away does not wait.
-- A second tracker heeds a rival's revocations, but not its bans. Stand-ins hand out a suspended version's manifest.
-- A donor's id that is unenrolled and then revoked is let in by any enrolled invite.
-- After a failed sync, running `withdraw`, `release` or `ban --lift` again saves nothing.
 
 ## Upgrades
 
@@ -243,7 +195,6 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - In a swarm that this version made, a 9144a3cb donor that was started with `--join` cannot `leave`: it waits, says that its invite is revoked, and keeps its files. `leave --join INVITE` works, and so does one start on this version.
 - 9144a3cb's `kestrel invite`, in a folder that this version made, says that the public invite is revoked. Its signing commands do say to upgrade.
 - A join no longer raises `name_reused_in`, so a volunteer on 9144a3cb may call a version replaced that a restored folder withdrew.
-- Nine optional fields remain because protocol 9 grew without a new number. Delete them with protocol 9.
 
 ## Not tried from outside
 
@@ -261,5 +212,4 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - The checker dates a lost copy from the last look that found it, so a long gap between looks should still give a false overcount.
 - The outside storm passes even if it drew no power cut or revocation, which is common in 100 s.
 - No storm has a donor with an imported file, or uses up the allowance for upkeep.
-- **No long storm has run since a2e28846,** which changed placement. Run `make check` first, with a seed that trusts nobody.
 - The second storm wrongly wants a replaced or disowned version to answer offline by its bare name. It also takes a thief's seed as an anchor without checking that it was up.

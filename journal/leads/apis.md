@@ -4,10 +4,8 @@ Templates and vocabularies are those in `models/` of the pinned llama.cpp's sour
 
 ## Leads, with no script
 
-- With Cohere2MoE's template every chat gets 400, "Turn reasoning off", even with reasoning off (seen once). `nearestEffort` misses `reasoning_effort | lower == "none"`, much as in reasoning-off-turns-it-on.
 - The templates of Hermes 2 Pro and Hermes 3 drop the words beside an earlier call, and Firefunction's is never shown the tools (by rendering alone; B20).
 - Mistral Small 3.2's template refuses every history with a call, because of Kestrel's own ids (by rendering alone).
-- In the real vocabularies of Qwen3.5, Llama 3 and GPT-NeoX, U+FDD1 after a space stays in the tokens (seen through `/tokenize`). No chat was found that has Kestrel put it there.
 - With Phi-3's vocabulary, a message with `<s>` is one token longer than Python's prompt (seen). That is probably the intended quoting.
 - In the terminal, Alt-Enter puts `^[` in the message, and Esc swallows the next letter or runs it as a command (seen once).
 - By reading, a conversation that begins under `NAME@VERSION` leaves no fingerprints, so it changes version if it goes on under the bare name.

@@ -16,8 +16,6 @@ Each find was repeated at be8e712d. The cases below ran once each, at a49e0561.
 
 ## Not tried
 
-- Two importers that reach `CheckImportsHandedOn` in the same instant may each rely on the other.
-- An import on a drive that is unplugged or hung is not linked, so `leave` should succeed with no warning.
 - `meter.settle` sleeps for up to 10 s inside `Room.Space`, once 256 MB have been deleted in vain. If heartbeats wait for that, the donor seems dead.
 - A mirror offers its room during any restart of the seed, and may never get it back.
 - `fetchWhileSourced` gives up a whole batch for one slice with no source. The others' failure may then rest the donor.

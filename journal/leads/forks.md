@@ -5,7 +5,6 @@
 - After `withdraw` is undone, `run NAME@VERSION` of a replaced version can fail at once on the chatter's saved catalogue, without asking a tracker (2 set-ups of 3). 82c33128 failed until `list` had run.
 - For two minutes after a restart with no donor, `join`, `list`, `show`, `run`, `pull`, `export` and `rm --withdrawn` each take 2 s, and `run LINK` 4 s.
 - With a lost seed key and no donor, a chat waits 42 s, and /healthz does not say why.
-- A suspended version's error says "the trackers have not heard from the seed", which is not the cause.
 
 ## From reading only
 

@@ -17,7 +17,6 @@ Each find was repeated at bef896d4. The cases below ran once each, at that commi
 
 ## Seen once
 
-- `leave` says "Thank you" if the only copy is an imported file that is away, as on an unplugged drive. It refuses when the drive with the donated slices is away.
 - After `--force` during a slow download, the donor deleted 15 of 65 finished slices that all fitted the cap. The seed had them. The unfinished files stayed for 13 s, and ordinary shedding probably counted them.
 
 ## Not tried
@@ -26,4 +25,3 @@ Each find was repeated at bef896d4. The cases below ran once each, at that commi
 - A fault aimed at a web witness's second question alone, and a caching proxy.
 - btrfs with compression, quotas or full metadata.
 - `askOrigins` asks only seeds in the address book, which may lack them in a large swarm.
-- `Force` holds the lock on the settings, so `pause` and `config` may wait for it.

@@ -2,9 +2,7 @@
 
 ## Seen once, with no script
 
-- A waiting `release --when-ready` replaces a version that was published after it began with the older, staged one. `publish` says only that the latter is still staged. It should bring back a withdrawn name too.
 - After a move to a new address and then `rotate-key --stolen-folder`, the old server gets no more catalogues, since `FormerTrackers` knows only listed ids. A volunteer who missed both got the replaced version, unconfirmed but not marked retired.
-- `catch-up` drops one side's licence if the other has set a description, as catalogue/catch-up-drops-a-staged-models-licence suspects.
 - A second seed's first start makes `publish` on the server refuse, and speak of a stolen key, until `catch-up`.
 - After a move, `swarms` shows the old address.
 - Once a seed's damaged file is restored, a pull still waits 27 s (twice).
@@ -13,8 +11,6 @@
 
 - `catch-up` says nothing of a held-back version that the folder does not list, so a `release` that waited for the seed is staged again after a restore.
 - `enrol NAME` after a restore makes a second invite if the first one's name was lost. `enrol --remove NAME` then succeeds, and the donor goes on counting.
-- A cancelled staged version counts as replaced, so `leave --delete-replaced` deletes its last copies.
-- A second seed that is made from a copy of the whole data folder, less the seed's key, unlists the first.
 - `rotate-key --stolen` ignores a `catalog.spare` that is ahead, and writes over it.
 - `catch-up` in two folders at once makes two joins, which have no single common ancestor.
 

@@ -15,9 +15,7 @@
 
 ## From reading only
 
-- `Fork`, `interim` and `commonAncestor` ignore `MoreAncestors`. So nothing is held back from a tracker whose catalogue is in that list.
 - `interim` signs without the fallbacks that `draft.sign` has for a catalogue that is too long.
 - If the folder lacks the catalogue at the fork, `RetiredBy` also suspends a version that was retired before the fork and published again since.
-- A snapshot from before the first start still counts as a first start for ten minutes after its last signing.
 
 Catch-up's joins got no new variant. Of their four earlier scripts, three hold at 7a263a4a, and catch-up-releases-a-superseded-staged-version still shows.
