@@ -132,6 +132,7 @@ func (n *Node) open() error {
 	}
 	n.shareCatalogWithSibling()
 	n.tasks.Go(n.reportRivals)
+	n.tasks.Go(func() { n.metadata.KeepSaved(n.ctx) })
 	n.up = uploadLimiter(n.cfg)
 	n.relayCap = network.NewCap(n.up)
 	n.host, err = listen(n.cfg.DataDir, network.Config{

@@ -37,6 +37,8 @@ type folder struct {
 	releasedOnly bool
 	// saved holds the names of the files, other than the catalogue, that are known to be on disk.
 	saved map[string]bool
+	// writeFailed means that a write has failed since KeepSaved last succeeded.
+	writeFailed bool
 
 	// patience is how long one operation on the disk may take, or zero for no limit.
 	patience time.Duration
@@ -213,6 +215,7 @@ func (f *folder) writeOnce(name string, data func() []byte) error {
 
 func (f *folder) write(name string, data []byte) error {
 	if err := f.change(func() error { return durable.WriteFile(filepath.Join(f.dir, name), data, 0o644) }); err != nil {
+		f.writeFailed = true
 		return fmt.Errorf("%w: %w", ErrNotSaved, err)
 	}
 	return nil

@@ -59,7 +59,7 @@ func SaveTheftNotice(dir string, root catalog.Key, notice []byte) {
 
 // writeMark reports whether it has made the mark. On a full disk it makes an empty one.
 func (f *folder) writeMark(name string, notice []byte) bool {
-	if notice != nil && f.write(name, notice) == nil {
+	if f.write(name, notice) == nil {
 		return true
 	}
 	return f.change(func() error { return os.WriteFile(filepath.Join(f.dir, name), nil, 0o644) }) == nil

@@ -19,7 +19,7 @@ func HistoryIn(dir string) History { return History{filepath.Join(dir, historyDi
 // Keep saves a catalogue, and deletes those that are not to be kept. It ignores errors, since every reader can do without a catalogue.
 func (h History) Keep(stamp catalog.Stamp, envelope []byte, keep []catalog.Stamp) {
 	_ = durable.Mkdir(h.dir, 0o755)
-	_ = os.WriteFile(h.path(stamp), envelope, 0o644)
+	_ = durable.WriteFile(h.path(stamp), envelope, 0o644)
 	files, _ := os.ReadDir(h.dir)
 	for _, file := range files {
 		var old catalog.Stamp
