@@ -683,6 +683,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [frozen-seed-gets-unserved-model-announced](bugs/frozen-seed-gets-unserved-model-announced.md): While the seed hung, `ban` announced a waiting `publish`, and new chats failed.
 - [full-catalogue-blocks-theft-remedy](bugs/full-catalogue-blocks-theft-remedy.md): `rotate-key --stolen` failed if the catalogue was nearly full.
 - [full-disk-changes-a-conversations-version](bugs/full-disk-changes-a-conversations-version.md): A conversation that was held on a full disk went on with another version after a restart.
+- [full-disk-forgets-a-revocation](bugs/full-disk-forgets-a-revocation.md): A donor that heard of a revocation on a full disk forgot it at a restart.
 - [full-disk-forgets-the-monthly-cap](bugs/full-disk-forgets-the-monthly-cap.md): On a full disk, each command forgot its traffic, so `monthly-cap` was never reached.
 - [full-disk-forgets-theft](bugs/full-disk-forgets-theft.md): A volunteer who heard of a theft while its disk was full ran the thief's model by its bare name afterwards.
 - [full-disk-loses-conversations-version](bugs/full-disk-loses-conversations-version.md): A conversation that began on a full disk, or whose record once could not be read, went on with other weights.
