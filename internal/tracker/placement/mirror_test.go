@@ -110,10 +110,11 @@ func TestASliceThatFitsOnOneDiskStopsNoEvictionForARepair(t *testing.T) {
 	m := w.publish(2)
 	w.publishLumpy(1, 100)
 	// Each small disk is full. The first slice has four copies, and the second has three until one donor dies.
-	for i, p := range w.donors(7, 1, dialable) {
-		w.tell(p, wire.News{Model: m.Name, Held: []uint32{uint32(i / 4)}})
+	// All are in one network, since with several the search for a third disk (crowd.go) would evict too.
+	for i := range 7 {
+		w.tell(w.donor(1, dialable, 1), wire.News{Model: m.Name, Held: []uint32{uint32(i / 4)}})
 	}
-	w.donors(1, 100, dialable)
+	w.donor(100, dialable, 1)
 	w.runFor(10)
 	w.Leave(w.Donors()[6])
 	w.runFor(10)
