@@ -26,12 +26,15 @@ func (h *Host) SetGate(gate Gate) {
 // banMemory is for how long a Host heeds NoteBanned. It outlasts two of the waits before a tracker is dialled again.
 const banMemory = 20 * time.Second
 
-// NoteBanned tells the Host that its trackers have just refused it as banned. The members on its LAN cannot see by which public
+// NoteBanned tells the Host that a tracker has just refused it as banned. The members on its LAN cannot see by which public
 // address it leaves, so it keeps away from them itself, except for the seeds and the machines that its user has named.
 func (h *Host) NoteBanned() {
 	h.bannedAt.Store(new(time.Now()))
 	h.spawn(h.breakDenied)
 }
+
+// NoteAdmitted tells the Host that a tracker has accepted it, which undoes NoteBanned.
+func (h *Host) NoteAdmitted() { h.bannedAt.Store(nil) }
 
 func (h *Host) isBannedFrom(id wire.PeerID) bool {
 	at := h.bannedAt.Load()

@@ -21,3 +21,16 @@ func TestWhoMayShareTheLAN(t *testing.T) {
 		}
 	}
 }
+
+func TestAHousemateIsKnownBeforeAnyDialBack(t *testing.T) {
+	own := netip.MustParseAddrPort("81.2.3.4:1")
+	byTracker := &Host{links: map[wire.PeerID]*TrackerLink{{1}: {seenAt: own}}}
+	byStandIn := new(Host)
+	byStandIn.introducers.all = []*Introducer{{observedAddr: own}}
+	for _, h := range []*Host{byTracker, byStandIn} {
+		h.reach.host = h
+		if !h.MayShareLAN(wire.Peer{Addrs: []string{"81.2.3.4:2"}}) || h.MayShareLAN(wire.Peer{Addrs: []string{"81.2.3.5:2"}}) {
+			t.Error("the address that others have seen is not used")
+		}
+	}
+}

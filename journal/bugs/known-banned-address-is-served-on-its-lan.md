@@ -8,12 +8,13 @@
 
 **Cause.** The donor tests the ban against the connection's private address, and cannot see by which public one a neighbour leaves. The chatter took its tracker's refusal for an outage, and turned to its LAN.
 
-**Fix.** Once every tracker that answers has refused a node as banned, that node hangs up on the members on its LAN, and refuses them whichever end dials. Its user is told of the ban.
-That lasts until 20 s after the last refusal. Seeds and the machines that `peer` names are exempt, so a lying tracker cannot cut a household off from those.
+**Fix.** Once a tracker has refused a node as banned, and no other has accepted it, that node hangs up on the members on its LAN, and refuses them whichever end dials. Its user is told of the ban.
+The first form of this fix waited to hear from every tracker, and an outside test got a whole chat through while one was silent.
+It lasts until a tracker accepts the node, or for 20 s after the last refusal. Seeds and the machines that `peer` names are exempt, so a lying tracker cannot cut a household off from those.
 
 **What no fix can do.** An owner who blocks the trackers in a firewall never shows the banned address to anybody. That machine looks just like an honest neighbour with no line to the Internet, so even a donor that asked its tracker could not tell them apart.
 A VPN gets round the ban of an address in the same way. Revoking the invite works in both cases.
 
-**Cost.** After a ban is lifted, the LAN is used again up to 20 s late.
+**Cost.** A lying tracker can keep a node from its unnamed neighbours while no other tracker answers. The LAN is open between a start and the first refusal.
 
 **Test.** The script `links/known-banned-address-is-served-on-its-lan`, since it takes a real LAN with two public addresses.

@@ -34,6 +34,15 @@ func (set *linkSet) shutOut() (err error) {
 	return err
 }
 
+func (set *linkSet) anyAdmits() bool {
+	for s := range set.sessions {
+		if s.greeted && s.link.refusal == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // noteRefusal records why a tracker refuses this node. A nil refusal means that the tracker has accepted it.
 func (set *linkSet) noteRefusal(l *link, refusal error) {
 	if refusal != nil && l.refusal == nil {
@@ -56,7 +65,7 @@ func refusalIn(failure error) error {
 // takeDenial records that the tracker refuses this node. If the node has another catalogue, it sends that, since it may lift the refusal.
 func (s *session) takeDenial(m *wire.Denied) {
 	s.client.trackers.noteRefusal(s.link, m)
-	if m.Why == wire.Banned && s.client.trackers.shutOut() != nil {
+	if m.Why == wire.Banned && !s.client.trackers.anyAdmits() {
 		s.client.host.NoteBanned()
 	}
 	own := s.client.metadata.Catalog().Stamp()
@@ -65,4 +74,14 @@ func (s *session) takeDenial(m *wire.Denied) {
 		s.queue = append(s.queue, &wire.Catalog{Envelope: s.client.metadata.Envelope()})
 		s.sendWithin(0)
 	}
+}
+
+// takeAdmission records that the tracker accepts this node, whatever it or another has said before.
+func (s *session) takeAdmission() {
+	for _, l := range s.client.trackers.links {
+		if denial, ok := errors.AsType[*wire.Denied](l.refusal); ok && denial.Why == wire.Banned {
+			s.client.host.NoteAdmitted()
+		}
+	}
+	s.client.trackers.noteRefusal(s.link, nil)
 }
