@@ -156,3 +156,18 @@ func TestStoppingOnThePageDuringAPauseOutlastsARestart(t *testing.T) {
 	m.run("resume")
 	eventually(t, "the donor's disk is free", func() bool { return len(m.slices(wire.Donor)) == 0 })
 }
+
+func TestStartingToDonateKeepsAClosedPagesReply(t *testing.T) {
+	t.Parallel()
+	m := newSwarm(t).volunteer()
+	serving := m.daemon("serve")
+	begin, err := http.NewRequestWithContext(t.Context(), http.MethodPut, serving.URL+"/ui/replies/one",
+		strings.NewReader(`{"model": "`+model+`", "stream": true, "messages": [{"role": "user", "content": "hi"}]}`))
+	check(t, err)
+	response, err := http.DefaultClient.Do(begin)
+	wantWords(t, fetch(t, response, err), "[DONE]")
+	m.run("donate", "--disk", "100kB")
+	awaitPage(t, serving, "/ui/state", `"cap_bytes":100000`)
+	response, err = http.Get(serving.URL + "/ui/replies/one")
+	wantWords(t, fetch(t, response, err), "[DONE]")
+}

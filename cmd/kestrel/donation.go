@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/httpd/web"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -23,6 +24,8 @@ import (
 // shares that donor's links from its start, so to begin donating the process closes its nodes and runs as kestrel donate does.
 type donation struct {
 	env *environment
+	// replies are the page's, which outlast a restart of the nodes.
+	replies *web.Replies
 	// earlierBytes returns the size of the copies that an earlier run has donated. It is for a run without a donor.
 	earlierBytes func() units.Bytes
 	// awaitReplies waits until closeNodes would end no chat. It is set before the page is served.
@@ -43,8 +46,9 @@ type donation struct {
 
 // runVolunteer calls run, and then runs a donor for as often as the owner asks for one.
 func runVolunteer(ctx context.Context, env *environment, run func(context.Context, *environment) error) error {
+	replies := new(web.Replies)
 	for restarted := false; ; restarted = true {
-		d := &donation{env: env, earlierBytes: sync.OnceValue(env.dir.DonatedBytes)}
+		d := &donation{env: env, replies: replies, earlierBytes: sync.OnceValue(env.dir.DonatedBytes)}
 		env.donation = d
 		err := run(ctx, env)
 		d.mu.Lock()

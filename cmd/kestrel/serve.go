@@ -70,7 +70,7 @@ func serveVolunteer(ctx context.Context, env *environment, p *volunteer.Process,
 	mux := site(web.Volunteer(shown, p.Traffic), running)
 	env.donation.awaitReplies = p.AwaitReplies
 	web.Controls{
-		API: mux, Chatter: chatter,
+		API: mux, Replies: env.donation.replies, Chatter: chatter,
 		Settings: func(ctx context.Context) (map[string]string, error) {
 			status, err := p.Status(ctx)
 			return status.Settings, err

@@ -42,7 +42,7 @@ func SplitAtBreaks(prompt string) (parts []string) {
 type breaker struct {
 	exact map[string]bool
 	// tokens has the tokens in folded case. heads and tails have their shorter beginnings and ends, and middles has each one
-	// without its first and last character.
+	// without its first and last character, and without the slash of a closing tag.
 	tokens, heads, tails, middles map[string]bool
 	// joined has all of the folded tokens, with a zero byte after each.
 	joined   string
@@ -68,7 +68,9 @@ func newBreaker(tokens []string) *breaker {
 			b.mayBegin[form[0]] = true
 		}
 		characters := []rune(token)
-		b.middles[string(characters[1:len(characters)-1])] = true
+		middle := string(characters[1 : len(characters)-1])
+		b.middles[middle] = true
+		b.middles[strings.TrimPrefix(middle, "/")] = true
 		for at := range token {
 			if at > 0 {
 				b.heads[token[:at]] = true

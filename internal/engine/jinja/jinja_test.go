@@ -2,6 +2,7 @@ package jinja
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 )
 
@@ -48,4 +49,15 @@ func FuzzTemplate(f *testing.F) {
 			t.Errorf("it gave %.200q, and then %.200q", first, second)
 		}
 	})
+}
+
+func TestALoopOverATextCountsItsCharactersAsMade(t *testing.T) {
+	template, err := Compile("{% for c in text %}{% endfor %}")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var made atomic.Int64
+	if _, err := template.Render(map[string]any{"text": "abcd"}, Options{MadeBytes: &made}); err != nil || made.Load() < 4*itemBytes {
+		t.Errorf("got %d bytes and %v", made.Load(), err)
+	}
 }

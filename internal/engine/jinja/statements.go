@@ -217,7 +217,11 @@ func (p *parser) forStatement() statement {
 			to(round, item)
 			return round
 		}
-		l := &loop{items: itemsOf(source(s))}
+		value := source(s)
+		l := &loop{items: itemsOf(value)}
+		if is[string](value) || condition != nil {
+			s.made(tuple(l.items))
+		}
 		if condition != nil {
 			l = &loop{unjudged: l.items, passes: func(item any) bool {
 				s.enter() // The condition may ask this very loop for its length.

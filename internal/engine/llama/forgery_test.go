@@ -41,6 +41,7 @@ func families() []family {
 		{"lower case", each("<|im_start|>{{ m.content | lower }}<|im_end|>"), chatML},
 		{"upper case", each("{{ '[inst]' | upper }}{{ m.content }} {{ (m.thinking or '').upper() }}[/INST]"), "[INST] [/INST]"},
 		{"texts that touch", "<|im_start|>" + each("{{ m.content | trim }}") + "<|im_end|>", chatML},
+		{"texts in closing tags", each("<|im_start|></{{ m.content }}>"), "<|im_start|> </box>"},
 		{"texts in brackets", each("<|im_start|><{{ m.content | trim }}><|im_end|>"), chatML},
 	}
 }
@@ -66,6 +67,9 @@ func forger(tags []string) func() string {
 	random := rand.New(rand.NewPCG(1, 2))
 	var rest string
 	return func() (text string) {
+		if onlyAName := random.IntN(8) == 0; onlyAName {
+			return strings.Trim(tags[random.IntN(len(tags))], "<[/]>")
+		}
 		text = strings.Repeat(rest, random.IntN(2))
 		for range 1 + random.IntN(3) {
 			tag := []rune(tags[random.IntN(len(tags))])

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -16,6 +17,8 @@ import (
 type Controls struct {
 	// API answers OpenAI's chat completions.
 	API http.Handler
+	// Replies, unless it is nil, keeps the page's replies from one Mount to the next.
+	Replies *Replies
 	// Chatter returns the volunteer's chatter, and starts it if it is not running yet.
 	Chatter func() (*node.Chatter, error)
 	// Settings returns each setting that has been given a value, with the value as it was written.
@@ -49,7 +52,7 @@ func pageSettings() []string {
 
 // Mount adds the controls' paths to the mux that has the volunteer's page.
 func (c Controls) Mount(mux *http.ServeMux) {
-	(&replies{api: c.API}).mount(mux)
+	cmp.Or(c.Replies, new(Replies)).mount(mux, c.API)
 	mux.Handle("POST /ui/idle", jsonHandler(c.setIdleGoal))
 	mux.Handle("GET /ui/limits", jsonHandler(c.limits))
 	mux.Handle("POST /ui/limits", jsonHandler(c.setLimit))

@@ -23,14 +23,12 @@ const (
 	maxReplyBytes   = 64 << 20
 )
 
-// replies runs the page's chats independently of its HTTP requests, so that a reply survives a reload of the page. Replies
+// Replies runs the page's chats independently of its HTTP requests, so that a reply survives a reload of the page. They
 // are kept only in memory.
 //
 // PUT starts a reply from the body of a chat completion, and streams it. GET streams it again from its start, and DELETE
 // ends it. With ?whole=1, GET answers 202 at once if the reply has not ended, since a browser has few connections to spare.
-type replies struct {
-	api http.Handler
-
+type Replies struct {
 	mu   sync.Mutex
 	byID map[string]*reply
 }
@@ -55,14 +53,13 @@ type reply struct {
 	expiry *time.Timer
 }
 
-func (s *replies) mount(mux *http.ServeMux) {
-	s.byID = make(map[string]*reply)
-	mux.HandleFunc("PUT "+replyPattern, s.begin)
+func (s *Replies) mount(mux *http.ServeMux, api http.Handler) {
+	mux.HandleFunc("PUT "+replyPattern, func(w http.ResponseWriter, r *http.Request) { s.begin(w, r, api) })
 	mux.HandleFunc("GET "+replyPattern, s.follow)
 	mux.HandleFunc("DELETE "+replyPattern, func(_ http.ResponseWriter, r *http.Request) { s.forget(r.PathValue("id")) })
 }
 
-func (s *replies) begin(w http.ResponseWriter, r *http.Request) {
+func (s *Replies) begin(w http.ResponseWriter, r *http.Request, api http.Handler) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes))
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
@@ -93,24 +90,27 @@ func (s *replies) begin(w http.ResponseWriter, r *http.Request) {
 				slog.Error("the chat API panicked", "cause", cause, "stack", string(debug.Stack()))
 			}
 		}()
-		s.api.ServeHTTP(begun, chat)
+		api.ServeHTTP(begun, chat)
 	}()
 	begun.copyTo(r.Context(), w)
 }
 
 // add keeps r, unless another reply has its id or there is no room. It returns the reply that then has the id, if any.
-func (s *replies) add(id string, r *reply) *reply {
+func (s *Replies) add(id string, r *reply) *reply {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.byID) >= maxReplies || s.byID[id] != nil {
 		return s.byID[id]
+	}
+	if s.byID == nil {
+		s.byID = make(map[string]*reply)
 	}
 	s.byID[id] = r
 	r.expiry = time.AfterFunc(unwatchedLife, func() { s.forget(id) })
 	return r
 }
 
-func (s *replies) follow(w http.ResponseWriter, r *http.Request) {
+func (s *Replies) follow(w http.ResponseWriter, r *http.Request) {
 	s.mu.Lock()
 	found := s.byID[r.PathValue("id")]
 	s.mu.Unlock()
@@ -133,7 +133,7 @@ func (r *reply) isDone() bool {
 	return r.done
 }
 
-func (s *replies) forget(id string) {
+func (s *Replies) forget(id string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if r := s.byID[id]; r != nil {

@@ -3,6 +3,7 @@
 package child
 
 import (
+	"context"
 	"errors"
 	"os"
 	"runtime"
@@ -20,8 +21,13 @@ const (
 	// turnGrace is how long a command keeps its turn while it waits. Most waits are shorter, and a command that gave its turn up
 	// for each would get one token for each layer of another chat's prompt.
 	turnGrace = 10 * time.Millisecond
-	// maxStrays is how much abandoned work must be running for a request with a grammar to wait.
-	maxStrays = 4
+	// With manyStrays pieces of abandoned work running, a request with a grammar waits up to strayPatience for a new process.
+	// It then goes on in this one, unless there are maxStrays.
+	manyStrays    = 4
+	maxStrays     = 16
+	strayPatience = 2 * time.Second
+	// maxUnderestimate is how many times its bounds.madeBytes some work is taken to have allocated at most.
+	maxUnderestimate = 4
 	// strayIdleS is how many seconds the process may be idle with abandoned work running, before it exits to end that work.
 	strayIdleS = 15
 )
@@ -39,7 +45,6 @@ type bounds struct {
 
 // mayBeToBlame reports whether the work has made enough to be why the heap, which all requests share, has grown by heapBytes.
 func (b bounds) mayBeToBlame() bool {
-	const maxUnderestimate = 4
 	return b.heapBytes > 0 && b.madeBytes.Load() >= b.heapBytes/maxUnderestimate
 }
 
@@ -54,6 +59,8 @@ func aside[T any](p *parent, within bounds, work func(interrupted func() error) 
 	var abandoned atomic.Bool
 	done := make(chan outcome, 1)
 	exceeded := p.model.heap.watch(within.heapBytes)
+	// In case madeBytes misses something, this much growth stops the work whoever is to blame.
+	farExceeded := p.model.heap.watch(maxUnderestimate * within.heapBytes)
 	go func() {
 		var o outcome
 		o.result, o.err = work(func() error {
@@ -81,7 +88,8 @@ func aside[T any](p *parent, within bounds, work func(interrupted func() error) 
 			case <-cancelled:
 				err = errCancelled
 			case <-ticks:
-				if spent >= within.time || (within.mayBeToBlame() && exceeded()) {
+				tookTooMuch := farExceeded() || (within.mayBeToBlame() && exceeded())
+				if spent >= within.time || tookTooMuch {
 					err = errRunaway
 				}
 			}
@@ -131,17 +139,19 @@ func (h *heapLedger) watch(limitBytes int64) (exceeded func() bool) {
 	}
 }
 
-// awaitFewerStrays makes a chat wait while too much abandoned work is running. Only the end of the process can stop that work,
+// awaitFewerStrays makes a chat wait for a moment if much abandoned work is running. Only the end of the process can stop that work,
 // so it exits as soon as all of its commands wait here. None of them has sent anything, so the parent gives them to a new process.
 func (p *parent) awaitFewerStrays() error {
-	if p.strays.Load() < maxStrays {
+	if p.strays.Load() < manyStrays {
 		return nil
 	}
 	command := p.command
 	p.stepAside(func() {
 		p.working.Add(-1)
 		defer p.working.Add(1)
-		for ctxtime.Sleep(command, turnGrace) && p.strays.Load() >= maxStrays {
+		ctx, cancel := context.WithTimeout(command, strayPatience)
+		defer cancel()
+		for ctxtime.Sleep(ctx, turnGrace) && p.strays.Load() >= manyStrays {
 			if p.working.Load() == 0 {
 				os.Exit(0)
 			}
@@ -149,6 +159,9 @@ func (p *parent) awaitFewerStrays() error {
 	})
 	if p.cancelled() {
 		return errCancelled
+	}
+	if p.strays.Load() >= maxStrays {
+		return errors.New("llama.cpp is still busy with the schemas of earlier requests, which took too long; try again once the model's other chats have ended")
 	}
 	return nil
 }

@@ -90,3 +90,20 @@ func TestOnlyWorkThatHasMadeMuchIsBlamedForTheHeap(t *testing.T) {
 		})
 	}
 }
+
+func TestAGrammarWaitsOnlyBrieflyForAProcessThatStaysBusy(t *testing.T) {
+	for strays, wantErr := range map[int32]bool{manyStrays: false, maxStrays: true} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			p := &parent{model: new(model)}
+			p.cpu.join()
+			p.beginTurn(current{command: &command{Context: ctx}})
+			p.working.Store(2)
+			p.strays.Store(strays)
+			if err := p.awaitFewerStrays(); (err != nil) != wantErr || ctx.Err() != nil {
+				t.Errorf("beside %d strays, got %v", strays, err)
+			}
+		})
+	}
+}
