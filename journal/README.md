@@ -255,6 +255,10 @@ It has been replaced, but what these pages found about swarms still holds.
 - [anchors](leads/anchors.md): Stores, witnesses and leaving: what held, and leads.
 - [repairs](leads/repairs.md): Leads on placement, repair and `status`.
 - [storms-511-and-512](leads/storms-511-and-512.md): Two storms with restores and revocations, at b264c072.
+- [prompts](leads/prompts.md): Leads, and what held: prompts, the engine and starting to donate (at bc03dde0).
+- [rivals](leads/rivals.md): Leads on rivals, rotations and thefts.
+- [evictions](leads/evictions.md): Evictions, forced caps and removal: what held, and leads.
+- [relays](leads/relays.md): Two storms, and the fixes to the network, the limits and privacy.
 
 ## Bugs
 
@@ -268,6 +272,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [9.12-rare-slice-with-no-tracker-or-seed](bugs/9.12-rare-slice-with-no-tracker-or-seed.md): With neither a tracker nor a seed, a chat in a swarm of thousands can miss a rare slice whose holder is alive.
 - [9.14-gpu-guard-not-run-again](bugs/9.14-gpu-guard-not-run-again.md): The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
+- [catch-up-forgets-a-waiting-release](bugs/catch-up-forgets-a-waiting-release.md): After a restore, `catch-up` silently drops a release that was waiting for the seed.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
 - [large-enrolled-donor-pins-spare-copies](bugs/large-enrolled-donor-pins-spare-copies.md): Beside one very large enrolled donor, some spare copies never make way for a repair.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
@@ -1032,6 +1037,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [private-lookups-reach-donors](bugs/private-lookups-reach-donors.md): A private chatter told donors which slices it sought, although a tracker answered.
 - [private-restart-changes-conversations-version](bugs/private-restart-changes-conversations-version.md): After a private restart, a conversation changed version if the new one had given its reply to another question.
 - [private-restart-changes-version](bugs/private-restart-changes-version.md): On a private machine, a conversation went on with new weights after a restart.
+- [private-run-fetches-from-a-housemate](bugs/private-run-fetches-from-a-housemate.md): `run --private` fetched from a housemate's donor that had a forwarded port.
 - [processes-each-take-the-whole-max-upload](bugs/processes-each-take-the-whole-max-upload.md): Separate processes on one data folder each took the whole `max-upload`.
 - [prune-after-rollback-deletes-model](bugs/prune-after-rollback-deletes-model.md): `rm --withdrawn` deleted a version that the operator had listed again.
 - [prune-frees-nothing-in-two-swarms](bugs/prune-frees-nothing-in-two-swarms.md): `rm --withdrawn` could not free a model that two swarms had both withdrawn.

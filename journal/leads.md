@@ -134,6 +134,8 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - In one run of `TestRealClients`, llama.cpp's process stalled as it loaded, and could not be killed for 30 s; one chat failed, and the others went on (seen). Programs of far higher priority filled some of the machine's cores, so a thread may have starved on one. 24 more runs passed.
 - The memory of one grammar step in llama.cpp has no bound, though one of 25 s added only 17 MB (seen).
 - A limit that cuts a quotation whose opening is doubtful still makes a call that has a line of its own.
+- A template that only asks `pad_token is defined` is refused. A plain word that a template puts between `<|` and `|>` can still become a token.
+- With 16 abandoned grammar steps on a busy model, schemas are refused. `donate` waits in silence, and with no limit, while chats overlap.
 
 ## The network
 
@@ -182,7 +184,6 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - While one model waits for its file, `publish` of another says that the seed is out of reach, although its change does go out (seen). That model has no usage profile meanwhile.
 - The lab and the in-process tests still make swarms whose public invite has no ticket (`publish.Init`), so they leave out one signature in each handshake.
 - Sending a long catalogue to a tracker still has 10 s, so over a slow uplink a command should report that the tracker did not get it.
-- An invite with a line of text after it, or wrapped with spaces or `> `, is refused as "cut short or mistyped". One in `_underscores_`, or with a capital K, is refused too.
 - `trackers --add` on a moved folder, run before the name has moved, bans the old seed at once, while it is still the only one.
 - An old server still does not stop if the new one has both revoked its invite and rotated the signing key before the name moves.
 - A listed tracker that trickles its catalogue holds up each of the operator's commands for three minutes, `trackers --remove` too.

@@ -9,7 +9,6 @@
 
 ## From reading only
 
-- `catch-up` says nothing of a held-back version that the folder does not list, so a `release` that waited for the seed is staged again after a restore.
 - `enrol NAME` after a restore makes a second invite if the first one's name was lost. `enrol --remove NAME` then succeeds, and the donor goes on counting.
 - `rotate-key --stolen` ignores a `catalog.spare` that is ahead, and writes over it.
 - `catch-up` in two folders at once makes two joins, which have no single common ancestor.
