@@ -95,6 +95,8 @@ type Donor struct {
 	// sourcelessMirrorBytes is the part of that room whose slices nobody can send just now.
 	sourcelessMirrorBytes atomic.Int64
 
+	// forcing counts the calls of Force that are running.
+	forcing atomic.Int32
 	// deleteErr is what came of the last deletion that was permitted.
 	deleteErr atomic.Pointer[error]
 	// halted means that the owner's limits forbid fetching new copies just now.

@@ -31,6 +31,8 @@ var errCapChanged = errors.New("another command has changed the setting disk mea
 // Force deletes slices until the donor is within a disk cap that has just been set, even if they are the swarm's last copies. Those
 // go last, as far as other holders' word can tell. A node that is paused hears no such word, so Force then ends with network.ErrPaused.
 func (d *Donor) Force(ctx context.Context, capBytes int64) error {
+	d.forcing.Add(1)
+	defer d.forcing.Add(-1)
 	d.sacrificed.Store(0)
 	var watching sync.WaitGroup
 	defer watching.Wait()

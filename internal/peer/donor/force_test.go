@@ -2,6 +2,7 @@ package donor_test
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -119,5 +121,27 @@ func TestAForcedCapDoesNotBelieveATrackerThatIsCatchingUp(t *testing.T) {
 	donor.Force(ctx, d.Donor)
 	if held := len(kept(d, m)); held < m.Len() && !d.TrackerClient.Led() {
 		t.Errorf("it has deleted %d slices, before the tracker could know who else has them", m.Len()-held)
+	}
+}
+
+func TestADonorIsNoAnchorDuringAForcedDeletion(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Pointer[func()]
+	old, donors := halfSpare(t, func(r store.Reader) store.Reader { return watchedStore{r, &asked} })
+	d := donors[0]
+	anchors := func() bool {
+		claim := audit.Claim{Peer: d.Host.Self(), Keeper: true, Samples: []audit.Sample{{Ref: old.Ref(2), Slice: old.Slice(2)}}}
+		testimony, _ := audit.ExamineWitness(t.Context(), donors[1].Host, claim)
+		trusting := d.Metadata.Catalog()
+		trusting.TrustsEveryone = true
+		return retain.Anchored(trusting, testimony.Proofs()...)
+	}
+	meanwhile := sync.OnceValue(anchors)
+	forced, files := twin(t, d, donor.Config{})
+	files.Room.SetLimits(old.Bytes()-1, 0)
+	asked.Store(new(func() { meanwhile() }))
+	must(t, donor.Force(t.Context(), forced))
+	if during, after := meanwhile(), anchors(); during || !after {
+		t.Errorf("that it is an anchor is %v during the deletion, and %v after it", during, after)
 	}
 }
