@@ -1,15 +1,17 @@
-# Throttled UDP failed a chat whose only holder was behind NAT
+# Throttled UDP fails a chat whose only holder is behind NAT
 
-**Fixed.**
+**Open.**
 
 **Found by** a review of [the fix for holders that can be dialled](throttled-udp-fails-chat-though-tcp-works.md), and then shown on the real programs.
 
-**How it showed.** A chatter's network passed UDP at 32 kbit/s. With the seed dead and one donor behind NAT, its chat failed with `no reachable holder`, although it took 5 s with UDP blocked. With two donors it worked.
+**How it shows.** A chatter's network passes UDP at 32 kbit/s. With the seed dead and one donor behind NAT, its chat fails with `no reachable holder`, although it takes 5 s with UDP blocked. With two donors it worked.
 
-**Cause.** The hole punch succeeded, so no relay was tried, and a link that delivers nothing was moved to TCP only if its peer answers dials.
+**Cause.** The hole punch succeeds, so no relay is tried, and a link that delivers nothing is moved to TCP only if its peer answers dials.
 
-**Fix.** If a node has had no chunk at all for 20 s while its user waits, and no link can move to TCP directly, one goes through a tracker, which is reached over TCP. That chat takes 21 s.
+**What was tried.** In 67bfed28, a node that had had no chunk for 20 s moved one link to a relay over TCP, and that chat took 21 s. But a holder with a queue looks just the same.
+An outside test had four chats wait at one slow donor. They gave up sound links, and failed if the tracker relayed more slowly than the donor sent. Crowds at busy holders are far more common than throttled UDP, and would overload the relay, so this was undone.
+A sound fix must keep both links until one has proved better, and a node now has only one for each peer.
 
-**Cost.** A very slow line, or a stalled holder, can put one link on a relay needlessly.
+**Meanwhile,** block Kestrel's UDP altogether on that machine.
 
-**Test.** `TestAPunchedConnectionCanBeReplacedByOneThatNeedsNoUDP`, and the script `links/throttled-udp-fails-a-chat-behind-nat`.
+**Test.** The script `links/throttled-udp-fails-a-chat-behind-nat`.
