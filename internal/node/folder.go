@@ -96,10 +96,10 @@ func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
 	return metadata.UpdateInvite(filepath.Join(swarmdir.Find(dir, invite.Root), swarmdir.Library), invite)
 }
 
-// CatalogPaths returns the files in which the tracker or seed in dir saves its catalogue, and one that conflicts with it.
+// CatalogPaths returns the files in which the tracker or seed in dir saves its catalogue, and those that conflict with it.
 func CatalogPaths(dir string) []string {
 	library := filepath.Join(dir, swarmdir.Library)
-	return []string{metadata.CatalogPath(library), metadata.RivalPath(library)}
+	return append([]string{metadata.CatalogPath(library)}, metadata.RivalPaths(library)...)
 }
 
 // CheckFolder returns the error with which a node would refuse dir, because it is in use or of a newer format.

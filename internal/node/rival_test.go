@@ -48,6 +48,7 @@ func TestATrackerWithNoOperatorsFolderHeedsEveryRival(t *testing.T) {
 	if _, offered := r.Tracker.Metadata().Offered("m"); offered {
 		t.Error("the replaced version is offered")
 	}
+	r.Await("the seed to hear of both", func() bool { return len(r.Seed.Metadata().RivalsInForce()) == 2 })
 }
 
 func TestATrackerWithNoOperatorsFolderHeedsNothingFromBeforeTheFork(t *testing.T) {

@@ -158,7 +158,7 @@ const movedToFile = "moved-to"
 // CheckOperator returns an error if the catalogue in the operator's folder cannot be read, or lacks changes that the
 // swarm's has.
 func (s *Seed) CheckOperator() error {
-	return s.operator.CheckAgainst(s.metadata.Envelope(), s.metadata.Rival())
+	return s.operator.CheckAgainst(append(s.metadata.Rivals(), s.metadata.Envelope())...)
 }
 
 // LacksRecords reports whether the seed cannot serve a listed model, because what the operator's folder records about

@@ -73,18 +73,23 @@ func enrolmentOf(access catalog.Access) index.Enrolment {
 // queueState queues the tracker's state for a peer, after the catalogue if the peer's is older.
 func (s *session) queueState() {
 	s.sendCatalog()
-	s.sendRival()
+	s.sendRivals()
 	s.out.add(s.tracker.state)
 }
 
-// sendRival passes a catalogue that conflicts with the tracker's on to the operator's seeds and commands, once.
-func (s *session) sendRival() {
-	rival := s.tracker.cfg.Metadata.Rival()
-	if rival != nil && !bytes.Equal(rival, s.rival) && s.tracker.cfg.Metadata.Catalog().IsOperator(s.conn.Remote()) {
-		s.rival = rival
-		s.base = manifest.Hash{} // No patch is made from a rival.
-		s.out.add(&wire.Catalog{Envelope: rival})
+// sendRivals passes each catalogue that conflicts with the tracker's on to the operator's seeds and commands, once.
+func (s *session) sendRivals() {
+	rivals := s.tracker.cfg.Metadata.Rivals()
+	if len(rivals) > 0 && !s.tracker.cfg.Metadata.Catalog().IsOperator(s.conn.Remote()) {
+		return
 	}
+	for _, rival := range rivals {
+		if !slices.ContainsFunc(s.rivals, func(sent []byte) bool { return bytes.Equal(sent, rival) }) {
+			s.base = manifest.Hash{} // No patch is made from a rival.
+			s.out.add(&wire.Catalog{Envelope: rival})
+		}
+	}
+	s.rivals = rivals
 }
 
 func (s *session) sendCatalog() {
@@ -137,9 +142,9 @@ func (t *Tracker) checkWithSeeds(now time.Time) (answered bool) {
 }
 
 func (t *Tracker) takeCatalog(m *wire.Catalog) error {
-	rival := t.cfg.Metadata.Rival()
+	rivals := t.cfg.Metadata.Rivals()
 	changed, err := t.cfg.Metadata.Offer(m.Envelope)
-	if !changed && !bytes.Equal(rival, t.cfg.Metadata.Rival()) {
+	if !changed && !slices.EqualFunc(rivals, t.cfg.Metadata.Rivals(), bytes.Equal) {
 		t.mu.Lock()
 		t.announce(t.state)
 		t.mu.Unlock()

@@ -44,7 +44,22 @@ type Charter struct {
 // Retires reports whether c has retired the signing key of another charter. What such a key signs
 // stops nothing. But it is not undone on the nodes that have it, since it may be the operator's own,
 // from before a restore.
-func (c Charter) Retires(other Charter) bool { return other.Epoch < c.RetiredBefore }
+//
+// A restored folder counts its epochs again, so thefts come before epochs. A stolen key is retired in every epoch, and a charter
+// that declares a theft which c lacks is not one that c has replaced.
+func (c Charter) Retires(other Charter) bool {
+	return c.ListsTheft(other.Key) || (other.Epoch < c.RetiredBefore && !c.LacksTheftOf(other))
+}
+
+// ListsTheft reports whether c declares a signing key stolen.
+func (c Charter) ListsTheft(key Key) bool {
+	return slices.ContainsFunc(c.Thefts, func(theft Theft) bool { return theft.Key == key })
+}
+
+// LacksTheftOf reports whether other lists a stolen key that c does not.
+func (c Charter) LacksTheftOf(other Charter) bool {
+	return slices.ContainsFunc(other.Thefts, func(theft Theft) bool { return !c.ListsTheft(theft.Key) })
+}
 
 // A Theft records that a signing key was stolen. A thief can give a catalogue any version, so
 // everything that the key has signed is suspect, except for the manifests in Genuine.
@@ -67,10 +82,11 @@ func (c Charter) Disowns(h manifest.Hash, listedBy Key, listedIn uint64) bool {
 	})
 }
 
-// overrules reports whether whatever was signed in an epoch may be undone, because a theft has been
-// declared since, or the charter says so.
-func (c Charter) overrules(epoch uint64) bool {
-	return epoch < c.Settled || slices.ContainsFunc(c.Thefts, func(theft Theft) bool { return epoch < theft.Epoch })
+// overrules reports whether whatever was signed under an earlier charter may be undone, because its key is stolen, a theft has been
+// declared since, or c says so.
+func (c Charter) overrules(old Charter) bool {
+	since := func(theft Theft) bool { return old.Epoch < theft.Epoch }
+	return old.Epoch < c.Settled || slices.ContainsFunc(c.Thefts, since) || (old.Epoch < c.Epoch && c.ListsTheft(old.Key))
 }
 
 // SetCharter signs a new charter with the root key, and puts it in the catalogue. It also sets the

@@ -36,6 +36,18 @@ func (a Access) readmits(ticket, donor Key) bool {
 	return a.IsEnrolled(ticket) && max(a.Generations[ticket.String()], a.Generations[pairName(ticket, donor)]) >= revokedIn
 }
 
+// RevokedSince returns the donors whose ids have been revoked since base, whether or not for the first time.
+func (a Access) RevokedSince(base Access) []Key {
+	return slices.DeleteFunc(slices.Clone(a.RevokedDonors), func(donor Key) bool {
+		return a.Generations[donor.String()] <= max(base.Generations[donor.String()], inheritedGeneration)
+	})
+}
+
+// Readmitting returns the invites that let a revoked donor in again.
+func (a Access) Readmitting(donor Key) []Key {
+	return slices.DeleteFunc(slices.Clone(a.Enrolled), func(ticket Key) bool { return !a.readmits(ticket, donor) })
+}
+
 // pairName names the entry of Generations that gives an invite a later generation for one donor alone.
 func pairName(ticket, donor Key) string { return ticket.String() + "/" + donor.String() }
 

@@ -23,14 +23,15 @@ func (c Catalog) HasDropped(m Model, base Catalog) bool {
 }
 
 // RetiredBy returns the released versions that a conflicting catalogue has withdrawn, replaced or dropped since base, at which the
-// two parted. If base is not known, it is zero.
+// two parted. If base is not known, it is zero. If the rival declares c's key stolen, they include whatever the thief may have published.
 func (c Catalog) RetiredBy(rival, base Catalog) (retired []manifest.ModelID) {
 	fork := c.Fork(rival)
 	for _, m := range c.Models {
 		now, isRetired := rival.RetiredVersion(m.Manifest)
 		_, wasRetired := base.RetiredVersion(m.Manifest)
 		replaced := isRetired && !wasRetired && now.WithdrawnIn == 0
-		if replaced || now.WithdrawnIn > fork.Version || rival.HasDropped(m, base) {
+		suspect := rival.ListsTheft(c.Key) && rival.Disowns(m.Manifest, c.Key, c.Version) && !rival.IsReleased(m.ID())
+		if replaced || suspect || now.WithdrawnIn > fork.Version || rival.HasDropped(m, base) {
 			retired = append(retired, m.ID())
 		}
 	}

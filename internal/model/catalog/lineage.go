@@ -135,15 +135,18 @@ func (c Catalog) Follows(old Catalog) bool {
 	if c.Version <= old.Version {
 		return c.Stamp() == old.Stamp()
 	}
+	if old.ListsTheft(c.Key) { // A move from an old backup appoints such a key for a later epoch.
+		return false
+	}
 	// The folder that held a version back may not have known that it had gone out, as after a rollback to a snapshot.
 	takesBack := func(h manifest.Hash) bool { return old.IsReleased(h.ModelID()) && !c.IsReleased(h.ModelID()) }
 	unexpected := c.HeldBackAfter != 0 && old.Version > c.HeldBackAfter
 	if unexpected && slices.ContainsFunc(c.HeldBack, takesBack) {
-		return c.overrules(old.Epoch)
+		return c.overrules(old.Charter)
 	}
 	reachesOld := func(ancestors []Stamp) bool { return len(ancestors) > 0 && ancestors[0].Version <= old.Version }
 	beyondMemory := !reachesOld(c.Ancestors) && !reachesOld(c.MoreAncestors)
-	return beyondMemory || c.overrules(old.Epoch) || c.DescendsFrom(old.Stamp())
+	return beyondMemory || c.overrules(old.Charter) || c.DescendsFrom(old.Stamp())
 }
 
 // Conflicts reports whether each of two catalogues has changes that the other lacks.

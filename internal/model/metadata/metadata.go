@@ -38,7 +38,7 @@ type Store struct {
 	current atomic.Pointer[state]
 	// newest is the invite whose epoch, trackers and seeds count. See FollowInvite.
 	newest atomic.Pointer[catalog.Invite]
-	// rivals has the highest version first, and none that another follows.
+	// rivals is in the order of compareRivals, and has none that another follows.
 	rivals atomic.Pointer[[]rival]
 	// trustedEpoch is the epoch in which the latest theft that this node has heard of was declared.
 	trustedEpoch atomic.Uint64
@@ -79,7 +79,7 @@ func open(f folder, invite catalog.Invite) (*Store, error) {
 	l.current.Store(s)
 	l.newest.Store(&invite)
 	l.ownReplaced.Store(new([]*manifest.Manifest))
-	l.loadRival(s.catalog)
+	l.loadRivals(s.catalog)
 	l.suspended.Store(new([]manifest.ModelID))
 	l.markTheft(s.catalog.Charter, nil)
 	return l, nil
@@ -106,7 +106,7 @@ func (l *Store) Offer(envelope []byte, manifests ...*manifest.Manifest) (changed
 	if c.Epoch < max(l.newest.Load().Epoch, l.earliestTrustedEpoch()) {
 		return false, l.folder.save(old)
 	}
-	if c.Version <= old.catalog.Version {
+	if c.Version <= old.catalog.Version || l.rivalListsTheft(c.Key) {
 		return false, l.folder.save(old)
 	}
 	l.setRivals(l.rivalsBeside(c))

@@ -1,7 +1,9 @@
 package metadata
 
 import (
+	"bytes"
 	"cmp"
+	"fmt"
 	"path/filepath"
 	"slices"
 
@@ -9,9 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-const rivalFile = "rival.json"
-
-// maxRivals is how many rivals a node remembers. It saves only the first, since peers offer theirs again after a restart.
+// maxRivals is how many rivals a node remembers.
 const maxRivals = 8
 
 // A rival is a genuine catalogue that was refused, because it and the node's own each have changes
@@ -19,12 +19,44 @@ const maxRivals = 8
 type rival struct {
 	catalog  catalog.Catalog
 	envelope []byte
+	// file is the one of rivalFiles that holds it. That never changes, so a crash while one rival is saved loses no other.
+	file string
 }
 
-// RivalPath returns the file in which the Store in dir saves what Rival returns.
-func RivalPath(dir string) string { return filepath.Join(dir, rivalFile) }
+func rivalFiles() []string {
+	files := []string{"rival.json"}
+	for len(files) < maxRivals {
+		files = append(files, fmt.Sprintf("rival-%d.json", len(files)+1))
+	}
+	return files
+}
 
-// Rival returns the newest signed catalogue that conflicts with the current one, or nil if the node
+// RivalPaths returns the files in which the Store in dir may save what Rivals returns.
+func RivalPaths(dir string) (paths []string) {
+	for _, file := range rivalFiles() {
+		paths = append(paths, filepath.Join(dir, file))
+	}
+	return paths
+}
+
+// compareRivals puts first the rivals that declare the most thefts, so that no thief can crowd them out, and then the highest versions.
+func compareRivals(a, b rival) int {
+	return cmp.Or(cmp.Compare(len(b.catalog.Thefts), len(a.catalog.Thefts)), cmp.Compare(b.catalog.Version, a.catalog.Version))
+}
+
+// Rivals returns the signed catalogues that conflict with the current one.
+func (l *Store) Rivals() (envelopes [][]byte) {
+	for _, r := range *l.rivals.Load() {
+		envelopes = append(envelopes, r.envelope)
+	}
+	return envelopes
+}
+
+func (l *Store) rivalListsTheft(key catalog.Key) bool {
+	return slices.ContainsFunc(*l.rivals.Load(), func(r rival) bool { return r.catalog.ListsTheft(key) })
+}
+
+// Rival returns the first of the Rivals, or nil if the node
 // has seen none. Such a catalogue was signed in a restored folder or by a thief, unless the current
 // one was.
 func (l *Store) Rival() []byte {
@@ -44,8 +76,7 @@ func (l *Store) RivalIsRetired() bool {
 func (l *Store) RivalsInForce() (inForce []catalog.Catalog) {
 	own := l.Catalog()
 	for _, r := range *l.rivals.Load() {
-		isItsKey := func(theft catalog.Theft) bool { return theft.Key == r.catalog.Key }
-		if !own.Retires(r.catalog.Charter) && !slices.ContainsFunc(own.Thefts, isItsKey) {
+		if !own.Retires(r.catalog.Charter) {
 			inForce = append(inForce, r.catalog)
 		}
 	}
@@ -71,12 +102,15 @@ func (l *Store) Suspend(versions []manifest.ModelID) {
 	}
 }
 
-func (l *Store) loadRival(own catalog.Catalog) {
+func (l *Store) loadRivals(own catalog.Catalog) {
 	var rivals []rival
-	envelope := l.folder.read(rivalFile)
-	if c, err := catalog.Verify(envelope, l.invite.Root); err == nil && c.Conflicts(own) {
-		rivals = []rival{{c, envelope}}
+	for _, file := range rivalFiles() {
+		envelope := l.folder.read(file)
+		if c, err := catalog.Verify(envelope, l.invite.Root); err == nil && c.Conflicts(own) {
+			rivals = append(rivals, rival{c, envelope, file})
+		}
 	}
+	slices.SortStableFunc(rivals, compareRivals)
 	l.rivals.Store(&rivals)
 }
 
@@ -85,13 +119,15 @@ func (l *Store) noteRival(c catalog.Catalog, envelope []byte) error {
 	s := *l.current.Load()
 	others := l.rivalsBeside(c)
 	isKnown := slices.ContainsFunc(*l.rivals.Load(), func(known rival) bool { return known.catalog.Follows(c) })
-	lacksRoom := len(others) == maxRivals && others[maxRivals-1].catalog.Version >= c.Version
+	lacksRoom := len(others) == maxRivals && compareRivals(others[maxRivals-1], rival{catalog: c}) <= 0
 	if isKnown || lacksRoom {
 		return l.folder.save(&s)
 	}
-	others = append(others, rival{c, slices.Clone(envelope)})
-	slices.SortStableFunc(others, func(a, b rival) int { return cmp.Compare(b.catalog.Version, a.catalog.Version) })
-	l.setRivals(others[:min(len(others), maxRivals)])
+	others = others[:min(len(others), maxRivals-1)]
+	free := slices.DeleteFunc(rivalFiles(), func(file string) bool { return usesFile(others, file) })
+	others = append(others, rival{c, slices.Clone(envelope), free[0]})
+	slices.SortStableFunc(others, compareRivals)
+	l.setRivals(others)
 	return l.replace(&s)
 }
 
@@ -100,10 +136,20 @@ func (l *Store) rivalsBeside(c catalog.Catalog) []rival {
 	return slices.DeleteFunc(slices.Clone(*l.rivals.Load()), func(r rival) bool { return c.Follows(r.catalog) })
 }
 
+func usesFile(rivals []rival, file string) bool {
+	return slices.ContainsFunc(rivals, func(r rival) bool { return r.file == file })
+}
+
 func (l *Store) setRivals(rivals []rival) {
-	if was := l.rivals.Swap(&rivals); len(rivals) > 0 {
-		_ = l.folder.write(rivalFile, rivals[0].envelope) // A rival that cannot be saved is still reported from memory.
-	} else if len(*was) > 0 {
-		l.folder.remove(rivalFile)
+	was := l.rivals.Swap(&rivals)
+	for _, r := range rivals {
+		if !bytes.Equal(l.folder.read(r.file), r.envelope) {
+			_ = l.folder.write(r.file, r.envelope) // A rival that cannot be saved is still reported from memory.
+		}
+	}
+	for _, r := range *was {
+		if !usesFile(rivals, r.file) {
+			l.folder.remove(r.file)
+		}
 	}
 }

@@ -178,3 +178,24 @@ func TestALaterCharterIsNoNewsOfAnUndatedTheft(t *testing.T) {
 		t.Error("a withdrawn version counts as the current one")
 	}
 }
+
+func TestEveryRivalSurvivesARestart(t *testing.T) {
+	f := newFixture(t)
+	backup := f.sign()
+	restored := *f
+	own := f.signAfter([][]byte{backup}, model(t, "a"))
+	f.offer(own, true, nil)
+	var forks [][]byte
+	for range maxRivals {
+		fork := restored.signAfter([][]byte{backup})
+		f.offer(fork, false, nil)
+		forks = append(forks, fork)
+	}
+	for i, fork := range forks {
+		if f.restart(); len(f.RivalsInForce()) != len(forks)-i {
+			t.Fatalf("after %d joins there are %d rivals", i, len(f.RivalsInForce()))
+		}
+		own = restored.signAfter([][]byte{own, fork})
+		f.offer(own, true, nil)
+	}
+}

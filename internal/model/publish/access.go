@@ -210,9 +210,14 @@ func (f *Folder) Revoke(name string) error {
 		if key == d.PublicTicket {
 			return d.close()
 		}
+		if d.mayNameAnother(name, key) {
+			return fmt.Errorf("the invite that this folder knows as %q is revoked already. If that name was used again after this folder's backup, "+
+				"revoke the new invite by its text, or by its key, which `kestrel invite --list` shows", name)
+		}
 		d.revoke(key)
 		if _, named := f.InviteNames()[key]; !named && !catalog.IsInvite(name) {
 			d.Access = d.WithDonorRevoked(key)
+			d.precautions.RevokedDonors = union(d.precautions.RevokedDonors, key)
 		}
 		if own, err := f.loadTicket(OperatorInvite); err == nil && own.Key() == key {
 			// The operator needs an invite once the public one has been revoked.
@@ -221,6 +226,14 @@ func (f *Folder) Revoke(name string) error {
 		}
 		return nil
 	})
+}
+
+// mayNameAnother reports whether a name that stands for a revoked key here may stand for a valid invite in the swarm. The remedy for a
+// stolen folder frees the names, and an older backup knows nothing of what they were used for next.
+func (d *draft) mayNameAnother(name string, key catalog.Key) bool {
+	names := d.folder.InviteNames()
+	isNameless := func(invite catalog.Key) bool { return invite != d.PublicTicket && names[invite] == "" }
+	return len(d.Thefts) > 0 && names[key] == name && slices.Contains(d.Revoked, key) && slices.ContainsFunc(d.Invites, isNameless)
 }
 
 // close revokes the public invite, and gives the operator one to use instead.

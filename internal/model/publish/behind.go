@@ -130,11 +130,9 @@ func aheadOf(ours catalog.Catalog, copies []Copy) (ahead []verifiedCopy) {
 
 // withoutRetired returns the copies whose signing keys neither ours nor another copy has retired.
 func withoutRetired(ours catalog.Catalog, copies []verifiedCopy) []verifiedCopy {
-	newest := ours.Charter
-	for _, c := range copies {
-		newest.RetiredBefore = max(newest.RetiredBefore, c.RetiredBefore)
-	}
-	return slices.DeleteFunc(slices.Clone(copies), func(c verifiedCopy) bool { return newest.Retires(c.Charter) })
+	return slices.DeleteFunc(slices.Clone(copies), func(c verifiedCopy) bool {
+		return ours.Retires(c.Charter) || slices.ContainsFunc(copies, func(other verifiedCopy) bool { return other.Retires(c.Charter) })
+	})
 }
 
 // PublishedSince returns the models that the folder lists, and that an earlier version of its catalogue did not. It

@@ -58,6 +58,8 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		inForce := withoutRetired(d.parent, ahead)
 		switch {
 		case keep != Unchosen:
+		case len(inForce) > 0 && slices.ContainsFunc(ahead, func(c verifiedCopy) bool { return inForce[0].ListsTheft(c.Key) }):
+			// The nodes that have that copy take only a catalogue which dismisses it, so join must ask for a side.
 		case len(inForce) > 0:
 			ahead = inForce
 		case !dryRun:
@@ -65,13 +67,19 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		}
 		d.everConfirmed = everConfirmed(copies, d.parent)
 		d.milestones.Agreed = ahead[len(ahead)-1].Version
+		if keep == Swarms {
+			if err := putSwarmsFirst(d.parent, ahead); err != nil {
+				return err
+			}
+		}
 		base, found := f.commonAncestor(d.parent, ahead[0].Catalog, d.restored)
 		descends := found && base.Stamp() == d.parent.Stamp() && ahead[0].Version > d.parent.Version
 		released := releaseHeldBack(d.parent, ahead)
 		if keep == Swarms {
-			d.precautions = precautions{}
+			d.precautions = precautions{RevokedDonors: d.precautions.RevokedDonors}
 		}
-		hasOwnChanges := !descends || released || !d.precautions.areIn(ahead[0].Catalog)
+		readmits := len(d.readmitted(ahead[0].Access, base.Access, ahead[0].Access)) > 0
+		hasOwnChanges := !descends || released || readmits || !d.precautions.areIn(ahead[0].Catalog)
 		merelyBehind := keep != Mine && len(ahead) == 1 && !hasOwnChanges
 		if merelyBehind {
 			d.Catalog = ahead[0].Catalog
@@ -80,6 +88,9 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 			return err
 		}
 		done = CaughtUp{Folder: changes(d.parent, d.Catalog), Swarm: changes(ahead[0].Catalog, d.Catalog), WasBehind: true}
+		if keep == Swarms {
+			d.noteDismissed(ahead[0], ahead[1:])
+		}
 		done.Conflicts = d.conflicts
 		done.ByRetiredKey = len(ahead) > len(inForce)
 		if d.restored != (catalog.Stamp{}) {
@@ -115,6 +126,25 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		})
 	}
 	return done, err
+}
+
+// readmitted returns the donors that the folder has revoked since base or its restore, and that joined lets in by an invite of theirs.
+// Each side counts its own generations, so nothing shows whether that invite was made before the folder's revocation.
+func (d *draft) readmitted(joined, base, theirs catalog.Access) []catalog.Key {
+	return slices.DeleteFunc(union(d.parent.RevokedSince(base), d.precautions.RevokedDonors...), func(donor catalog.Key) bool {
+		foreign := without(theirs.Readmitting(donor), d.parent.Readmitting(donor)...)
+		return !slices.ContainsFunc(joined.Readmitting(donor), func(ticket catalog.Key) bool { return slices.Contains(foreign, ticket) })
+	})
+}
+
+// revokeAgain returns joined with the readmitted donors shut out, and tells the operator of them.
+func (d *draft) revokeAgain(joined, base, theirs catalog.Access) catalog.Access {
+	for _, donor := range d.readmitted(joined, base, theirs) {
+		joined = joined.WithDonorRevoked(donor)
+		d.conflicts = append(d.conflicts, fmt.Sprintf("This folder has revoked the donor %v, which the swarm had let in again. It stays shut out. "+
+			"To let it in, give it a new invite from `kestrel enrol NAME`.", donor))
+	}
+	return joined
 }
 
 // adopt makes a copy the folder's catalogue. It returns errUnchanged if that works, since nothing is
@@ -169,7 +199,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 			removedTrackers = union(removedTrackers, trackersRemoved(base.Charter, theirs.Charter)...)
 		case found && keep == Swarms:
 			removedTrackers = union(removedTrackers, trackersRemoved(base.Charter, d.parent.Charter)...)
-			if i == 0 && lacksTheft(d.parent.Charter, theirs.Charter) {
+			if i == 0 && d.parent.LacksTheftOf(theirs.Charter) {
 				// The operator had no other side to choose, and no thief can have added or moved a tracker.
 				ownTrackers = slices.DeleteFunc(slices.Clone(d.parent.Trackers), func(t wire.Peer) bool {
 					return slices.ContainsFunc(base.Trackers, func(was wire.Peer) bool { return reflect.DeepEqual(was, t) })
@@ -177,9 +207,9 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 				addedTrackers = trackersBeyond(d.parent.Trackers, base.Trackers)
 			}
 		}
-		oneMayBeAThiefs := lacksTheft(joined.Charter, theirs.Charter) || lacksTheft(theirs.Charter, joined.Charter)
+		oneMayBeAThiefs := joined.LacksTheftOf(theirs.Charter) || theirs.LacksTheftOf(joined.Charter)
 		switch {
-		case keep == Mine && lacksTheft(joined.Charter, theirs.Charter):
+		case keep == Mine && joined.LacksTheftOf(theirs.Charter):
 			return errors.New("the root key has declared a theft since this folder's catalogue, which may trust the thief's keys; use --keep swarm, and make your changes again")
 		case keep == Mine, keep == Swarms && i > 0:
 			base = theirs.Catalog
@@ -210,10 +240,15 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 			retired = d.parent.Retired
 			donors = joined.Access
 		}
+		if byThief := keep == Swarms && copies[0].ListsTheft(theirs.Key); byThief {
+			retired = joined.Retired
+			donors = joined.Access
+		}
 		joined = merge(base, joined, theirs.Catalog)
 		joined.Retired = retired
 		joined.RevokedDonors = donors.RevokedDonors
 		joined.Generations = donors.Generations
+		joined.Access = d.revokeAgain(joined.Access, parted.Access, theirs.Access)
 	}
 	// A revocation is never undone, whichever side is kept. Nor is the removal of a seed or a tracker, whose key may have been
 	// stolen. A retired key's changes count only if they are taken.
@@ -288,9 +323,9 @@ func (d *draft) sealJoinedCharter(copies []verifiedCopy, keep Side) error {
 	sides := append(slices.Clone(copies), verifiedCopy{Catalog: d.parent})
 	// The key stays only if it has not been retired, and every other key has.
 	mayBeRetired := slices.ContainsFunc(sides, func(side verifiedCopy) bool {
-		return charter.Retires(side.Charter) == (side.Key == charter.Key)
+		return (side.Epoch < charter.RetiredBefore) == (side.Key == charter.Key)
 	})
-	if noSigner != nil || mayBeRetired || listsTheft(charter, charter.Key) {
+	if noSigner != nil || mayBeRetired || charter.ListsTheft(charter.Key) {
 		charter.Epoch++
 		if keep == Mine {
 			charter.RetiredBefore = charter.Epoch
@@ -307,15 +342,6 @@ func (d *draft) sealJoinedCharter(copies []verifiedCopy, keep Side) error {
 	return d.recharter(charter)
 }
 
-// lacksTheft reports whether other lists a stolen key that c does not.
-func lacksTheft(c, other catalog.Charter) bool {
-	return slices.ContainsFunc(other.Thefts, func(theft catalog.Theft) bool { return !listsTheft(c, theft.Key) })
-}
-
-func listsTheft(c catalog.Charter, key catalog.Key) bool {
-	return slices.ContainsFunc(c.Thefts, func(theft catalog.Theft) bool { return theft.Key == key })
-}
-
 // mergeCharters returns what ours and theirs have each made of base, with the later of their epochs. If
 // both have appointed a key, it has ours. It keeps every theft.
 func mergeCharters(base, ours, theirs catalog.Charter) catalog.Charter {
@@ -324,7 +350,7 @@ func mergeCharters(base, ours, theirs catalog.Charter) catalog.Charter {
 	c.RetiredBefore = max(ours.RetiredBefore, theirs.RetiredBefore)
 	c.Settled = max(ours.Settled, theirs.Settled)
 	for _, theft := range theirs.Thefts {
-		if !listsTheft(c, theft.Key) {
+		if !c.ListsTheft(theft.Key) {
 			c.Thefts = append(slices.Clip(c.Thefts), theft)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -112,6 +113,29 @@ func TestARestoredFolderSuspendsAndTakesBackAReleaseThatTheSwarmHadGivenUp(t *te
 	}
 	wantConflict(t, must(hearing(restored, swarm).CatchUp(Unchosen, false)), "taken back")
 	wantVersions(t, restored, first, mended)
+}
+
+func TestARestoredFolderTakesBackAReleaseThatOnlyItsOwnTrackerHasConfirmed(t *testing.T) {
+	swarm := newFolder(t)
+	first := publishTiny(t, swarm, "m", 1)
+	faulty := stageTiny(t, swarm, "m", 2)
+	restored := backUp(t, swarm)
+	mended := stageTiny(t, swarm, "m", 3)
+	// A tracker that hears from nobody confirms a restored folder in the end.
+	check(t, inTouch(restored).Release("m", faulty))
+	c, rival := must(restored.Catalog()), must(swarm.Catalog())
+	if got := c.RetiredBy(rival, atFork(restored, c, rival)); !slices.Contains(got, faulty.ModelID()) {
+		t.Errorf("the suspended versions are %v", got)
+	}
+	done := must(hearing(restored, swarm).CatchUp(Unchosen, false))
+	var err error
+	if versionOf(must(restored.Catalog()), "m") == faulty {
+		wantConflict(t, done, "stays released")
+		err = errors.New("the version that the swarm gave up stays released")
+	} else {
+		wantVersions(t, restored, first, mended)
+	}
+	knownbug.Shows(t, "catch-up-keeps-a-self-confirmed-release", err, "stays released")
 }
 
 func wantConflict(t *testing.T, done CaughtUp, outcome string) {

@@ -14,6 +14,8 @@ type precautions struct {
 	BannedPeers    []wire.PeerID  `json:"banned_peers,omitempty"`
 	BannedNetworks []netip.Prefix `json:"banned_networks,omitempty"`
 	Enrolled       []catalog.Key  `json:"enrolled,omitempty"`
+	// RevokedDonors holds the keys of donors' ids. It is revokeAgain that keeps them shut out, and not addTo.
+	RevokedDonors []catalog.Key `json:"revoked_donors,omitempty"`
 	// Distrusts means that the operator has stopped trusting every donor.
 	Distrusts bool `json:"distrusts,omitempty"`
 }

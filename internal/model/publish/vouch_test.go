@@ -157,3 +157,37 @@ func TestNoChangeOfEnrolmentUndoesAnEarlierBuildsRevocation(t *testing.T) {
 		t.Errorf("%v are enrolled, with the generations %v", c.Enrolled, c.Generations)
 	}
 }
+
+func TestADonorThatBothSidesHaveRevokedDoesNotReturnByTheSwarmsInvite(t *testing.T) {
+	for _, keep := range []Side{Unchosen, Swarms, Both} {
+		swarm := newPublicFolder(t)
+		donor := wire.PeerID{7}
+		check(t, swarm.Vouch(donor))
+		f := backUp(t, swarm)
+		if keep == Both { // The original folder stands for a snapshot, which notes no precautions.
+			f, swarm = swarm, f
+			check(t, swarm.Ban(nil, networks("10.0.0.0/8")))
+		}
+		check(t, swarm.Revoke(vouchName(donor)), f.Revoke(vouchName(donor)))
+		returned := must(swarm.Enrol("alice"))
+		wantConflict(t, must(hearing(f, swarm).CatchUp(keep, false)), "stays shut out")
+		if admits(f, donor, returned) || !admits(f, donor, must(f.Enrol("again"))) {
+			t.Errorf("keeping %q gives the generations %v", keep, must(f.Catalog()).Generations)
+		}
+	}
+}
+
+func TestRevokingANameThatMayHaveBeenUsedAgainFails(t *testing.T) {
+	swarm := newPublicFolder(t)
+	must(swarm.Enrol("alice"))
+	f := backUp(t, swarm)
+	stolen, fresh := NodeKeys{wire.PeerID{7}, wire.PeerID{8}}, NodeKeys{wire.PeerID{9}, wire.PeerID{10}}
+	check(t, swarm.RotateStolenKey(), swarm.ReplaceNodesAndInvites(stolen, fresh))
+	renewed := must(swarm.Enrol("alice")).Ticket.Key()
+	must(hearing(f, swarm).CatchUp(Unchosen, false))
+	check(t, f.RotateKey())
+	if err := f.Revoke("alice"); err == nil || !strings.Contains(err.Error(), "revoked already") {
+		t.Errorf("revoking the name gives %v", err)
+	}
+	check(t, f.Revoke(renewed.String()), f.Revoke("alice"))
+}

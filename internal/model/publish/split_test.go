@@ -1,0 +1,36 @@
+package publish
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
+)
+
+func TestKeepingTheSwarmsSideLiftsNoBanOfASplitSwarm(t *testing.T) {
+	swarm := newFolder(t)
+	abandoned, f := backUp(t, swarm), backUp(t, swarm)
+	check(t, swarm.Ban(nil, networks("10.0.0.0/8")))
+	move(t, abandoned, 1)
+	f = hearing(f, swarm, abandoned)
+	if _, err := f.CatchUp(Swarms, false); err == nil || !strings.Contains(err.Error(), "without --keep") {
+		t.Errorf("keeping one of two sides gives %v", err)
+	}
+	if must(f.CatchUp(Unchosen, false)); len(must(f.Catalog()).BannedNetworks) == 0 {
+		t.Error("the ban is lifted")
+	}
+}
+
+func TestARotationDoesNotRetireAKeyThatTheFolderNeverHad(t *testing.T) {
+	swarm := newFolder(t)
+	f := backUp(t, swarm)
+	check(t, swarm.RotateKey())
+	move(t, f, 1)
+	check(t, inTouch(f).RotateKey())
+	var err error
+	if must(f.Catalog()).Retires(must(swarm.Catalog()).Charter) {
+		err = errors.New("the swarm's key is retired")
+	}
+	knownbug.Shows(t, "rotation-retires-a-newer-key-with-no-theft", err, "key is retired")
+}

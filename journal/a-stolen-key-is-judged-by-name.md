@@ -1,0 +1,31 @@
+# A stolen key is judged by its name, and not by its epoch
+
+**Decision.** A charter that lists a key as stolen distrusts that key in every epoch. No epoch retires a charter that declares a theft which ours lacks. This stands.
+
+## The problem
+
+Epochs put charters in order only along one line. A folder that was restored from before a theft counts them again, and each `trackers --add` there has the root key appoint the stolen key for one more.
+
+## The rule
+
+If a charter lists a key as stolen:
+
+- Nothing that the key signs follows that charter's catalogue, whichever ancestors it claims.
+- The key counts as retired, so it stops no command, and `catch-up` does not take its revocations unasked.
+- The charter overrules what the key signed in any earlier epoch than the charter's own. The charter of a join always has a later epoch than a move that it joins.
+- A node that has the charter only in a rival takes nothing more under that key, and suspends the versions that the charter disowns.
+
+Rivals that declare more thefts come first, both in a node's memory and in `catch-up --keep swarm`. A thief can choose a version, but cannot declare a theft.
+
+## The options
+
+Neither of these was built.
+
+| option | why not |
+|---|---|
+| Declare the theft again in the epoch of the join. | That overrules the swarm's good key too, and so undoes a ban that the join had not heard of. |
+| Overrule the stolen key in the charter's own epoch too. | The nodes that had followed a real move would go back to the dead address. |
+
+## What it leaves
+
+A node that has heard only of the move still trusts the stolen key. With no theft to go by, [a rotation can retire a newer key](bugs/rotation-retires-a-newer-key-with-no-theft.md), and [`--keep swarm` refuses to choose between two sides](bugs/keep-swarm-keeps-an-abandoned-move.md).
