@@ -112,6 +112,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [when-a-catalogue-is-confirmed](when-a-catalogue-is-confirmed.md): When a catalogue counts as the newest.
 - [ancestors-reach-the-last-agreement](ancestors-reach-the-last-agreement.md): How a catalogue shows its descent after any number of changes.
 - [which-side-of-a-fork-is-stale](which-side-of-a-fork-is-stale.md): Which side of a fork is the stale one.
+- [a-stolen-key-is-judged-by-name](a-stolen-key-is-judged-by-name.md): A stolen key is judged by its name, and not by its epoch.
 
 ## A volunteer's machine
 
@@ -273,13 +274,16 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [9.14-gpu-guard-not-run-again](bugs/9.14-gpu-guard-not-run-again.md): The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
 - [catch-up-forgets-a-waiting-release](bugs/catch-up-forgets-a-waiting-release.md): After a restore, `catch-up` silently drops a release that was waiting for the seed.
+- [catch-up-keeps-a-self-confirmed-release](bugs/catch-up-keeps-a-self-confirmed-release.md): `catch-up` keeps a release that only the restored server's own tracker has confirmed.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
 - [large-enrolled-donor-pins-spare-copies](bugs/large-enrolled-donor-pins-spare-copies.md): Beside one very large enrolled donor, some spare copies never make way for a repair.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [refused-change-from-a-spare-stops-a-model](bugs/refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model until `catch-up`.
 - [refused-change-stops-a-model-at-the-second-tracker](bugs/refused-change-stops-a-model-at-the-second-tracker.md): A change that the swarm has refused stops a model at the second tracker.
 - [revoking-with-host-stopped-misses-earlier-builds](bugs/revoking-with-host-stopped-misses-earlier-builds.md): A donor that is revoked while no tracker answers is still served by nodes of 82c33128.
+- [rotation-retires-a-newer-key-with-no-theft](bugs/rotation-retires-a-newer-key-with-no-theft.md): `rotate-key` on a moved server retires a key that the folder never had.
 - [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle donor and busy holders, or a tracker that orders nothing.
+- [throttled-udp-fails-a-chat-behind-nat](bugs/throttled-udp-fails-a-chat-behind-nat.md): Throttled UDP fails a chat whose only holder is behind NAT.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
 - [wiped-chatter-changes-a-conversations-version](bugs/wiped-chatter-changes-a-conversations-version.md): After a chatter loses its disk, an API conversation goes on with another version.
 
@@ -545,6 +549,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [catch-up-then-rotation-undoes-changes](bugs/catch-up-then-rotation-undoes-changes.md): After `catch-up` from a partly up-to-date donor, `rotate-key` undid newer changes.
 - [catch-up-turns-replaced-into-withdrawn](bugs/catch-up-turns-replaced-into-withdrawn.md): After `catch-up`, a version that the swarm had only replaced counted as withdrawn.
 - [catch-up-turns-withdrawn-into-replaced](bugs/catch-up-turns-withdrawn-into-replaced.md): After `catch-up`, a withdrawn version counted as replaced.
+- [catch-up-undoes-a-second-revocation](bugs/catch-up-undoes-a-second-revocation.md): `catch-up` let in a donor that had just been revoked.
 - [catch-up-undoes-a-withdrawal-for-a-description](bugs/catch-up-undoes-a-withdrawal-for-a-description.md): `catch-up` undid a withdrawal or a replacement for the sake of a description.
 - [catch-up-undoes-a-withdrawal-for-an-address](bugs/catch-up-undoes-a-withdrawal-for-an-address.md): `catch-up` undid a withdrawal or a replacement for the sake of a web address.
 - [catch-up-wakes-the-old-seed](bugs/catch-up-wakes-the-old-seed.md): After a move, `catch-up` on the old server set its seed against the new one.
@@ -670,6 +675,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [force-deletes-last-before-spare](bugs/force-deletes-last-before-spare.md): `config disk --force` deleted a withdrawn model's last copies before its spare ones.
 - [force-deletes-last-copies-before-spare-ones](bugs/force-deletes-last-copies-before-spare-ones.md): `config disk --force` deleted last copies, and kept slices that the seed and another donor had.
 - [force-deletes-last-copies-for-a-download](bugs/force-deletes-last-copies-for-a-download.md): `--force` deleted last copies to keep room for a download.
+- [force-deletes-what-it-has-just-proved](bugs/force-deletes-what-it-has-just-proved.md): `config disk --force` deleted slices that it had just proved to a leaver.
 - [force-equates-dead-and-live-web-addresses](bugs/force-equates-dead-and-live-web-addresses.md): On a slow link, `--force` deleted a model that its web server had taken down, and kept one that it served.
 - [force-keeps-a-discarded-version](bugs/force-keeps-a-discarded-version.md): With no tracker, `--force` deleted the current version's last copies, and kept a discarded one.
 - [force-outlives-its-command](bugs/force-outlives-its-command.md): `config disk --force` also forced a later, unforced change.
@@ -776,6 +782,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [junk-uses-a-hosts-monthly-cap](bugs/junk-uses-a-hosts-monthly-cap.md): Junk sent to a tracker used up its host's monthly cap.
 - [keep-mine-after-two-moves-revives-key](bugs/keep-mine-after-two-moves-revives-key.md): `catch-up --keep mine` revived a retired key if the folder's epoch had passed the swarm's.
 - [keep-mine-revives-retired-key](bugs/keep-mine-revives-retired-key.md): `catch-up --keep mine` appointed a retired or stolen signing key again.
+- [keep-swarm-keeps-an-abandoned-move](bugs/keep-swarm-keeps-an-abandoned-move.md): `catch-up --keep swarm` kept an abandoned move.
 - [kill-forgets-that-deleting-frees-nothing](bugs/kill-forgets-that-deleting-frees-nothing.md): After a kill, a cache deleted another 256 MB under a snapshot that cannot be seen.
 - [killed-command-leaves-keys](bugs/killed-command-leaves-keys.md): A killed command could leave the operator without an invite, and left a retired key or temporary files behind.
 - [killed-export-destroys-first-part](bugs/killed-export-destroys-first-part.md): A killed export of a split model could lose the first part for good.
@@ -910,6 +917,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [move-by-the-guide-changes-the-port](bugs/move-by-the-guide-changes-the-port.md): A move by the guide stranded a swarm that was not on port 4100.
 - [move-forgets-who-was-revoked](bugs/move-forgets-who-was-revoked.md): Moving the server deleted the record of who was revoked.
 - [move-from-an-old-backup-is-never-noticed](bugs/move-from-an-old-backup-is-never-noticed.md): A server that had moved with an old backup never heard that it was behind.
+- [move-from-an-old-backup-revives-a-stolen-key](bugs/move-from-an-old-backup-revives-a-stolen-key.md): A move from an old backup revived a stolen key.
 - [move-takes-another-models-weights](bugs/move-takes-another-models-weights.md): `export --move` of one model emptied the cache of another that shared its weights.
 - [move-writes-where-it-cannot-see](bugs/move-writes-where-it-cannot-see.md): A move could truncate a file that it had failed to look at, or write to the command's own output.
 - [moved-donor-counts-but-is-no-witness](bugs/moved-donor-counts-but-is-no-witness.md): A donor whose folders had been brought onto one disk took its drive to be away.
@@ -1134,6 +1142,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [restaging-is-said-not-to-fit](bugs/restaging-is-said-not-to-fit.md): `publish --staged` said that a model would not fit, counting the staged version that it replaced.
 - [restart-displaces-withdrawn-model](bugs/restart-displaces-withdrawn-model.md): While a donor with free room was restarting or on probation, a new model could delete a withdrawn one's last copies.
 - [restart-forgets-last-use](bugs/restart-forgets-last-use.md): After a restart the cache evicted the model that was used last, and kept one that was never used.
+- [restart-forgets-the-second-rival](bugs/restart-forgets-the-second-rival.md): A restart forgot the second rival.
 - [restart-skips-hand-over](bugs/restart-skips-hand-over.md): If the tracker was restarted or paused during `leave`, the donor stopped handing on, and deleted its copies.
 - [restart-starves-repair](bugs/restart-starves-repair.md): Donors that died while the tracker restarted were repaired in the lowest class, if chats were busy.
 - [restarted-seed-proves-an-unsaved-file](bugs/restarted-seed-proves-an-unsaved-file.md): A restarted seed vouched for a file that its disk had never saved.
@@ -1181,6 +1190,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [revoked-donor-with-an-enrolled-invite-stays-in](bugs/revoked-donor-with-an-enrolled-invite-stays-in.md): A revoked donor went on counting if its invite was enrolled.
 - [revoked-member-returns-to-an-upgraded-swarm](bugs/revoked-member-returns-to-an-upgraded-swarm.md): In an upgraded swarm, a revoked member got back in with no other invite.
 - [revoked-present-donor-stays-in](bugs/revoked-present-donor-stays-in.md): Revoking a donor that `enrol --present` had enrolled did not shut it out.
+- [revoking-a-renewed-name-revokes-nothing](bugs/revoking-a-renewed-name-revokes-nothing.md): Revoking a name that had been used again shut nobody out.
 - [rewritten-question-changes-version](bugs/rewritten-question-changes-version.md): A client that rewrites its earlier questions was moved to other weights.
 - [right-key-is-refused-beside-another](bugs/right-key-is-refused-beside-another.md): The right key in `X-Api-Key` was refused if the request had another token too.
 - [rm-after-going-back-deletes-current](bugs/rm-after-going-back-deletes-current.md): `rm --withdrawn` deleted the current version, if an earlier Kestrel had pulled it after a removal.
@@ -1198,6 +1208,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [rotate-key-prints-secret-invite](bugs/rotate-key-prints-secret-invite.md): In a closed swarm, `rotate-key` passed off the operator's secret invite as "the new invite".
 - [rotation-after-a-rollback-confirms-a-replaced-version](bugs/rotation-after-a-rollback-confirms-a-replaced-version.md): After a disk was rolled back to a snapshot, `rotate-key` let the tracker confirm a replaced version.
 - [rotation-after-restore-undoes-changes](bugs/rotation-after-restore-undoes-changes.md): `rotate-key` on a restored server undid newer changes, once one out-of-date donor had connected.
+- [rotation-retires-a-newer-key](bugs/rotation-retires-a-newer-key.md): `rotate-key` on a moved server retired the swarm's newer key.
 - [rotten-imports-still-stop-chats](bugs/rotten-imports-still-stop-chats.md): Chats failed if a file that had been imported under several names rotted.
 - [run-ignores-context-variable](bugs/run-ignores-context-variable.md): Under `serve`, `KESTREL_CONTEXT` was silently ignored by `run`.
 - [run-link-forgets-limits](bugs/run-link-forgets-limits.md): Limits that were given with `run LINK` were forgotten.
@@ -1222,6 +1233,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [second-tracker-hands-out-what-it-knows-is-replaced](bugs/second-tracker-hands-out-what-it-knows-is-replaced.md): A second tracker that took a restored server's catalogue hands out what it knows is replaced.
 - [seed-announces-a-version-whose-file-is-away](bugs/seed-announces-a-version-whose-file-is-away.md): The seed announced a replacement whose file it could not open, and new chats then failed.
 - [seed-drops-the-version-that-the-swarm-keeps](bugs/seed-drops-the-version-that-the-swarm-keeps.md): While a replacement waited for its file, the seed stopped serving the earlier version.
+- [seed-hears-only-one-rival](bugs/seed-hears-only-one-rival.md): The seed heard of only one rival.
 - [seed-stays-behind-its-moved-tracker](bugs/seed-stays-behind-its-moved-tracker.md): A seed that had been advertised beside its own tracker did not move with it.
 - [seed-stopped-in-a-pause-gets-model-announced](bugs/seed-stopped-in-a-pause-gets-model-announced.md): A `publish` that a paused seed had saved was announced once that seed had been stopped.
 - [seed-swaps-sound-file-for-damaged](bugs/seed-swaps-sound-file-for-damaged.md): A seed closed the last sound copy of a model for a replacement that only a sample had verified.
@@ -1230,6 +1242,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [separate-home-hides-absent-drive](bugs/separate-home-hides-absent-drive.md): With the data folder on a file system of its own, neither a donor nor `leave` missed an absent drive.
 - [serve-ignores-a-returned-drive](bugs/serve-ignores-a-returned-drive.md): `serve` never used the weights on a drive that was mounted late.
 - [serve-still-crawls-on-a-replaced-version](bugs/serve-still-crawls-on-a-replaced-version.md): A `serve` that had met the donors earlier still took minutes for a turn on a replaced version.
+- [server-that-knows-of-a-theft-takes-the-thiefs-model](bugs/server-that-knows-of-a-theft-takes-the-thiefs-model.md): A moved server took a thief's model after it had heard of the theft.
 - [service-missed-by-other-path](bugs/service-missed-by-other-path.md): `leave` missed the service when the data folder was named through a symbolic link.
 - [service-path-with-percent](bugs/service-path-with-percent.md): `service install` did not escape `%` or `\` for systemd.
 - [share-before-dns-never-asks-router](bugs/share-before-dns-never-asks-router.md): If its name did not resolve when `share` started, it never asked the router for its ports.
@@ -1367,7 +1380,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [thief-revives-removed-tracker](bugs/thief-revives-removed-tracker.md): A thief of the signing key could make `rotate-key --stolen` list a removed tracker again.
 - [think-tag-cuts-earlier-reply](bugs/think-tag-cuts-earlier-reply.md): An earlier reply that mentioned `</think>` lost all that came before the tag.
 - [three-more-quotations-make-the-call](bugs/three-more-quotations-make-the-call.md): A quoted call was made if its quotation began with a possessive, two digits, or a fence amid a line.
-- [throttled-udp-fails-a-chat-behind-nat](bugs/throttled-udp-fails-a-chat-behind-nat.md): Throttled UDP failed a chat whose only holder was behind NAT.
 - [throttled-udp-fails-chat-though-tcp-works](bugs/throttled-udp-fails-chat-though-tcp-works.md): A chat failed on a network that throttles UDP, although TCP ran at full speed.
 - [tie-between-versions-changes-version](bugs/tie-between-versions-changes-version.md): A trimmed conversation changed version if another had begun with its first exchange.
 - [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
