@@ -9,9 +9,11 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/estimate"
 	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // printForecast writes the rows of kestrel show that estimate a model's downloads, disk, memory and speed on this machine.
@@ -43,7 +45,8 @@ func tellForecast(env *environment, f chatter.Forecast) {
 			"The whole model is %s. Later chats reuse what has been downloaded.",
 			f.Model.Name, download(f, f.FirstTokenBytes), download(f, f.FirstReplyBytes), units.Bytes(f.Model.Bytes))
 	}
-	mayFill := !env.node.limits.NoFill && !env.node.limits.NoIdleFetch && f.Model.Bytes <= f.RoomBytes
+	private := env.node.private || node.MayBePrivate(env.dir.Node(wire.Chatter))
+	mayFill := !private && !env.node.limits.NoFill && !env.node.limits.NoIdleFetch && f.Model.Bytes <= f.RoomBytes
 	if mayFill {
 		defer env.note("If the chat turns out to need most of the model, the rest is downloaded while your connection is idle; --no-fill turns that off.")
 	}

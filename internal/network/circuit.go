@@ -26,8 +26,7 @@ const (
 )
 
 // dialCircuit gets a relayed stream to a peer, through any tracker that this node has a session with.
-// It reaches that tracker by dial.
-func (cn *connector) dialCircuit(ctx context.Context, to wire.PeerID, dial dialer) (*transport.Stream, error) {
+func (cn *connector) dialCircuit(ctx context.Context, to wire.PeerID) (*transport.Stream, error) {
 	h := cn.host
 	ctx, cancel := context.WithTimeout(ctx, circuitTimeout)
 	defer cancel()
@@ -38,7 +37,7 @@ func (cn *connector) dialCircuit(ctx context.Context, to wire.PeerID, dial diale
 		if l.session != nil && l.session.silentFor() < wire.Silence {
 			relay := l.session.locate(l.tracker)
 			tries = append(tries, try{relayWait, func(ctx context.Context) (*transport.Stream, error) {
-				return cn.dialThrough(ctx, relay, to, dial)
+				return cn.dialThrough(ctx, relay, to)
 			}})
 		}
 	}
@@ -46,9 +45,9 @@ func (cn *connector) dialCircuit(ctx context.Context, to wire.PeerID, dial diale
 	return first(ctx, tries...)
 }
 
-func (cn *connector) dialThrough(ctx context.Context, relay wire.Peer, to wire.PeerID, dial dialer) (*transport.Stream, error) {
+func (cn *connector) dialThrough(ctx context.Context, relay wire.Peer, to wire.PeerID) (*transport.Stream, error) {
 	h := cn.host
-	leg, err := cn.dialAddrs(ctx, relay.ID, relay.Addrs, dial)
+	leg, err := cn.dialAddrs(ctx, relay.ID, relay.Addrs, cn.dialForWeights)
 	if err != nil {
 		return nil, err
 	}

@@ -22,7 +22,7 @@ func TestOnlyWillingTrackersCarryCircuits(t *testing.T) {
 	unwilling, willing := w.tracker(Config{NoRelay: true}), w.tracker(Config{})
 	hosts := w.peers(symmetric, symmetric, dialable)
 	for name, relay := range map[string]*Host{"a tracker that opted out": unwilling, "a volunteer": hosts[2]} {
-		if _, err := hosts[0].connector.dialThrough(t.Context(), relay.Self(), hosts[1].id, hosts[0].connector.dialForWeights); err == nil {
+		if _, err := hosts[0].connector.dialThrough(t.Context(), relay.Self(), hosts[1].id); err == nil {
 			t.Errorf("%s carried a circuit", name)
 		}
 	}
@@ -66,7 +66,7 @@ func TestALyingRelayIsFoundOut(t *testing.T) {
 	})
 	relay := wire.Peer{ID: idOf(key), Addrs: []string{liar.Addr().String()}}
 	w.nats[relay.ID] = dialable
-	if _, err := caller.connector.dialThrough(t.Context(), relay, wire.PeerID{1}, caller.connector.dialForWeights); err == nil {
+	if _, err := caller.connector.dialThrough(t.Context(), relay, wire.PeerID{1}); err == nil {
 		t.Error("the relay passed for the target")
 	}
 	select {
@@ -80,8 +80,7 @@ func TestARelayIsNoOpenProxy(t *testing.T) {
 	w := newWorld(t)
 	outsider := w.start(dialable, Config{})
 	tracker := w.tracker(Config{})
-	caller := &w.peers(dialable)[0].connector
-	if _, err := caller.dialThrough(t.Context(), tracker.Self(), outsider.id, caller.dialForWeights); err == nil {
+	if _, err := w.peers(dialable)[0].connector.dialThrough(t.Context(), tracker.Self(), outsider.id); err == nil {
 		t.Error("reached a node outside the swarm")
 	}
 }
@@ -144,19 +143,4 @@ func (endless) Close() error               { return nil }
 func (e endless) Write(b []byte) (int, error) {
 	e.got.Add(int64(len(b)))
 	return len(b), nil
-}
-
-func TestAPunchedConnectionCanBeReplacedByOneThatNeedsNoUDP(t *testing.T) {
-	w := newWorld(t)
-	tracker := w.tracker(Config{})
-	hosts := w.peers(cone, cone)
-	dial(t, hosts[0], hosts[1].Self(), Punched)
-	c, err := hosts[0].RedialThroughRelay(t.Context(), hosts[1].id)
-	if err == nil {
-		defer c.Close()
-		err = roundTrip(c, 100_000)
-	}
-	if err != nil || c.OverUDP() || tracker.RelayedBytes() == 0 {
-		t.Errorf("the tracker relayed %d bytes: %v", tracker.RelayedBytes(), err)
-	}
 }

@@ -3,7 +3,6 @@ package exchange
 import (
 	"context"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -12,18 +11,10 @@ import (
 // redialTimeout bounds the dial of a connection that is to replace another.
 const redialTimeout = 10 * time.Second
 
-// redial replaces a link with one over TCP, if that can be made. With no address, it goes through a relay. It runs under the lock,
-// and so does replaced.
+// redial replaces a link with one over TCP, if that can be made. It runs under the lock, and so does replaced.
 func (x *Exchange) redial(l *link, addr netip.AddrPort, replaced func()) {
 	effects{x}.background(redialTimeout, func(ctx context.Context) {
-		var conn network.Conn
-		var err error
-		if addr.IsValid() {
-			conn, err = x.cfg.Host.RedialOverTCP(ctx, l.id, addr)
-		} else {
-			conn, err = x.cfg.Host.RedialThroughRelay(ctx, l.id)
-		}
-		if err == nil {
+		if conn, err := x.cfg.Host.RedialOverTCP(ctx, l.id, addr); err == nil {
 			x.join(conn, true, l.onlooker)
 			x.do(replaced)
 		}
@@ -44,28 +35,17 @@ func (x *Exchange) escapeThrottling() {
 	if starved == nil {
 		return
 	}
-	replaced := func() {
-		// The line may really be that slow, and the part of a chunk that had come is lost.
-		for _, f := range starved {
-			if f.patience.chunkBegun {
-				f.patience.sinceProgress = 0
-			}
-		}
-	}
-	// A relay's bandwidth is scarce, so it gets one link at most, and only if no other can be moved.
-	needsRelay := slices.ContainsFunc(starved, (*fetch).userWaits)
-	var behindNAT *link
 	for _, l := range x.links {
-		switch {
-		case !l.conn.OverUDP() || !x.sched.Owes(l.id, 1):
-		case l.dialled && l.conn.Path() == network.Direct:
-			x.redial(l, l.conn.From(), replaced)
-			needsRelay = false
-		default:
-			behindNAT = l
+		answersDials := l.dialled && l.conn.Path() == network.Direct
+		if answersDials && l.conn.OverUDP() && x.sched.Owes(l.id, 1) {
+			x.redial(l, l.conn.From(), func() {
+				// The line may really be that slow, and the part of a chunk that had come is lost.
+				for _, f := range starved {
+					if f.patience.chunkBegun {
+						f.patience.sinceProgress = 0
+					}
+				}
+			})
 		}
-	}
-	if needsRelay && behindNAT != nil {
-		x.redial(behindNAT, netip.AddrPort{}, replaced)
 	}
 }
