@@ -279,7 +279,9 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 	for other := range full.Holdings() {
 		movable := r.pool.Copies(other) >= copies && !r.pool.Busy(other)
 		canMove := movable && roomy.fits(other, v) && mayHold(r.pool, roomy.Peer, other)
-		if !canMove {
+		// If the full donor refused again, evictBesidePinned could take the new copy back, and so on for ever.
+		mayBeUndone := !full.EvictionFailedAt().IsZero() && slices.ContainsFunc(other.Donors(), func(p *index.Peer) bool { return p.HoldsModelOf(other) })
+		if !canMove || mayBeUndone {
 			continue
 		}
 		holders := append(slices.Clip(other.Donors()), roomy.Peer)

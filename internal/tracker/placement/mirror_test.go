@@ -2,6 +2,7 @@ package placement_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -120,5 +121,28 @@ func TestASliceThatFitsOnOneDiskStopsNoEvictionForARepair(t *testing.T) {
 	w.runFor(10)
 	if err := w.shortfall(); err != nil {
 		t.Error(err)
+	}
+}
+
+// The mirrors are full, and the last of them may be incomplete. Two more models compete for the other donors' room.
+func TestDrawnSwarmsWithFullMirrorsStopMovingCopies(t *testing.T) {
+	for seed := range *drawn / 5 {
+		r := rand.New(rand.NewPCG(seed, 9))
+		w := newUnevenWorld(t, seed, false)
+		m := w.publish(20)
+		w.mirrors = append(w.donors(1+r.IntN(3), 20, dialable), w.donors(r.IntN(2), 15, dialable)...)
+		for _, p := range w.mirrors {
+			w.tell(p, wire.News{Model: m.Name, Held: m.All()[:p.DiskBytes/sliceBytes]})
+		}
+		w.donors(1+r.IntN(3), 15+r.IntN(25), dialable)
+		for range 2 {
+			w.runFor(30)
+			w.publishLumpy(3+r.IntN(10), 1+r.IntN(15))
+		}
+		w.runFor(300)
+		before := w.moves
+		if w.runFor(60); w.moves > before {
+			t.Errorf("with seed %d, %d more copies were fetched or deleted", seed, w.moves-before)
+		}
 	}
 }
