@@ -624,6 +624,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [donors-churn-beside-full-mirrors](bugs/donors-churn-beside-full-mirrors.md): Beside full mirrors, donors evicted and fetched the same slices for ever.
 - [donors-first-stream-is-silent](bugs/donors-first-stream-is-silent.md): A donor's first streams gave no sign of life while its chatter started.
 - [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
+- [donors-still-churn-beside-full-mirrors](bugs/donors-still-churn-beside-full-mirrors.md): With two models short of room, a donor beside full mirrors still evicted and fetched for ever.
 - [dot-matches-a-carriage-return](bugs/dot-matches-a-carriage-return.md): A pattern's `.` passes the validation for a carriage return.
 - [doubtful-quotations-make-the-call](bugs/doubtful-quotations-make-the-call.md): A call was made from a quotation whose opening was doubtful.
 - [download-holds-up-local-chats](bugs/download-holds-up-local-chats.md): A chat whose weights were all here waited out another chat's download.
