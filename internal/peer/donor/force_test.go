@@ -145,3 +145,19 @@ func TestADonorIsNoAnchorDuringAForcedDeletion(t *testing.T) {
 		t.Errorf("that it is an anchor is %v during the deletion, and %v after it", during, after)
 	}
 }
+
+func TestAForcedCapTakesWhatAnUnenrolledDonorHasBeforeALastCopy(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	donors := []*trackertest.Node{s.Enrolled("alice", 50), s.Add(wire.Donor, 50).Start()}
+	shared := s.Publish("shared", 5)
+	awaitWhole(s, shared, donors)
+	donors[1].Donor.Halt("it is to have only one model")
+	sole := s.Publish("sole", 5)
+	awaitWhole(s, sole, donors[:1])
+	s.Seed.Stop()
+	d, files := twin(t, donors[0], donor.Config{})
+	files.Room.SetLimits(sole.Bytes(), 0)
+	must(t, donor.Force(t.Context(), d))
+	wantOnly(t, files, sole, shared)
+}

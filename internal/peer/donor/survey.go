@@ -23,6 +23,9 @@ type survey struct {
 	held  []holding
 	// onSeed has each slice that a tracker has answered for, and says whether it knows of a seed that has it.
 	onSeed map[manifest.Hash]bool
+	// asked holds the donors that trackers have named as keepers, and reported the slices that they say any other donor has.
+	asked    map[wire.PeerID]bool
+	reported map[manifest.Hash]bool
 	// origins holds, for each version, a seed or web server that has just proved one of its slices. A tracker also names a seed that has
 	// died, or whose file has been deleted.
 	origins map[manifest.ModelID]retain.Anchor
@@ -37,10 +40,36 @@ func (d *Donor) survey(ctx context.Context, hashes []manifest.Hash, patience tim
 	defer asking.Wait()
 	asking.Go(func() { s.askOrigins(ctx, hashes, patience) })
 	s.askDonors(ctx, hashes, patience)
+	if d.cfg.Metadata.Catalog().Enrols() {
+		s.lookForUnenrolled(ctx, patience)
+	}
 	return s
 }
 
-// askDonors fills in held and onSeed.
+// lookForUnenrolled fills in reported, for the listed slices that seem to be last copies. Only an ordinary lookup names such donors.
+func (s *survey) lookForUnenrolled(ctx context.Context, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	trackers := s.donor.cfg.Trackers
+	var scarce []audit.Sample
+	for _, h := range s.held {
+		if len(h.holders) == 0 && s.donor.about(h.Slice.Hash).Listed && trackers.Led() {
+			scarce = append(scarce, h.Sample)
+		}
+	}
+	sourcesOf := func(ctx context.Context, refs []manifest.Ref) ([][]wire.Source, error) {
+		return trackers.Lookup(ctx, refs, wire.ClassExtra)
+	}
+	isUnaskedDonor := func(h wire.Source) bool { return h.Whole && h.Role == wire.Donor && !s.asked[h.ID] }
+	s.reported = make(map[manifest.Hash]bool)
+	for batch := range slices.Chunk(scarce, wire.MaxLookupRefs) {
+		for _, h := range lookUp(ctx, batch, sourcesOf) {
+			s.reported[h.Slice.Hash] = slices.ContainsFunc(h.holders, isUnaskedDonor)
+		}
+	}
+}
+
+// askDonors fills in held, onSeed and asked.
 func (s *survey) askDonors(ctx context.Context, hashes []manifest.Hash, patience time.Duration) {
 	d := s.donor
 	var listed, unlisted []audit.Sample
@@ -60,7 +89,11 @@ func (s *survey) askDonors(ctx context.Context, hashes []manifest.Hash, patience
 	})
 	unanswered := listed[len(s.held):]
 	confirmed := d.confirmKeepers(ctx, s.held, patience)
+	s.asked = make(map[wire.PeerID]bool)
 	for i, h := range s.held {
+		for _, named := range h.holders {
+			s.asked[named.ID] = true
+		}
 		s.onSeed[h.Slice.Hash] = len(d.donorsAmong(h.holders)) < len(h.holders)
 		s.held[i].holders = confirmed[h.Slice.Hash]
 	}
@@ -130,6 +163,7 @@ func (s *survey) sources(h holding) retain.Sources {
 	_, answered := s.onSeed[h.Slice.Hash]
 	sources := s.donor.sourcesIfProved(h)
 	sources.Anchored = false
+	sources.Reported = s.reported[h.Slice.Hash]
 	_, sources.Probable = s.originOf(h)
 	sources.Presumed = sources.Probable || s.unheard[h.Ref.Model] || (!answered && !s.refused[h.Ref.Model])
 	return sources

@@ -21,6 +21,8 @@ type Sources struct {
 	Probable bool
 	// Donors lists the other donors that are said to have it.
 	Donors []wire.PeerID
+	// Reported means that a tracker names a donor that cannot be asked, since enrolment leaves it out.
+	Reported bool
 	// Presumed means that it should have a source of which nothing is known, such as a web server that has not answered.
 	Presumed bool
 }
@@ -39,6 +41,7 @@ const (
 	// restsOnHigherDonor means that a donor has it which, if it is honest, gives it up later than this one, or that wire.Floor others do.
 	restsOnHigherDonor
 	restsOnLowerDonor
+	restsOnReport
 	restsOnPresumption
 	losesLastCopy
 )
@@ -88,6 +91,8 @@ func (d *Donor) Place(s Slice, sources Sources) Place {
 		p.risk = restsOnHigherDonor
 	case p.donors > 0:
 		p.risk = restsOnLowerDonor
+	case sources.Reported:
+		p.risk = restsOnReport
 	case sources.Presumed:
 		p.risk = restsOnPresumption
 	default:

@@ -1,0 +1,15 @@
+# During an upgrade, with the seed dead, an upgraded donor's spare copies do not make way for a repair
+
+**Open.** It is the cost of [taking no import for an anchor beside an older donor](import-is-an-anchor-beside-an-old-donor.md).
+
+**Found by** an outside test of evictions and forced caps.
+
+**How it showed.** Three trusted donors ran 82c33128, and an upgraded one was full of fourth copies. The seed and a fifth donor died. After 60 s, 21 slices had two copies beside 201 with four.
+
+**Cause.** An older witness gives the same proof from its own file and from an import. So it is no anchor, and the eviction is refused.
+
+**Tried.** Trusting such proofs, as we did at first, lost a whole model when the import was deleted. Trusting them only three at a time would end this wait, but [three donors can import the same model](force-takes-three-imports-for-a-safe-copy.md), so we did not build that. A repair that waits loses nothing by itself.
+
+**Meanwhile.** Start the seed, or upgrade the other donors.
+
+**Test.** The script of this name, which is expected to fail.
