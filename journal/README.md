@@ -276,8 +276,11 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [catch-up-forgets-a-waiting-release](bugs/catch-up-forgets-a-waiting-release.md): After a restore, `catch-up` silently drops a release that was waiting for the seed.
 - [catch-up-keeps-a-self-confirmed-release](bugs/catch-up-keeps-a-self-confirmed-release.md): `catch-up` keeps a release that only the restored server's own tracker has confirmed.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
+- [donors-forced-together-lose-slices](bugs/donors-forced-together-lose-slices.md): Donors that are forced to shrink at the same moment lose slices that would have fitted.
 - [large-enrolled-donor-pins-spare-copies](bugs/large-enrolled-donor-pins-spare-copies.md): Beside one very large enrolled donor, some spare copies never make way for a repair.
+- [large-schemas-fail-anothers-template-again](bugs/large-schemas-fail-anothers-template-again.md): Several huge schemas at once make another client's chat template fail.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
+- [old-witnesses-stall-a-repair](bugs/old-witnesses-stall-a-repair.md): During an upgrade, with the seed dead, an upgraded donor's spare copies do not make way for a repair.
 - [refused-change-from-a-spare-stops-a-model](bugs/refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model until `catch-up`.
 - [refused-change-stops-a-model-at-the-second-tracker](bugs/refused-change-stops-a-model-at-the-second-tracker.md): A change that the swarm has refused stops a model at the second tracker.
 - [revoking-with-host-stopped-misses-earlier-builds](bugs/revoking-with-host-stopped-misses-earlier-builds.md): A donor that is revoked while no tracker answers is still served by nodes of 82c33128.
@@ -680,6 +683,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [force-equates-dead-and-live-web-addresses](bugs/force-equates-dead-and-live-web-addresses.md): On a slow link, `--force` deleted a model that its web server had taken down, and kept one that it served.
 - [force-keeps-a-discarded-version](bugs/force-keeps-a-discarded-version.md): With no tracker, `--force` deleted the current version's last copies, and kept a discarded one.
 - [force-outlives-its-command](bugs/force-outlives-its-command.md): `config disk --force` also forced a later, unforced change.
+- [force-overlooks-unenrolled-donors](bugs/force-overlooks-unenrolled-donors.md): `config disk --force` deleted last copies, and kept slices that unenrolled donors had.
 - [force-takes-an-import-for-a-safe-copy](bugs/force-takes-an-import-for-a-safe-copy.md): `config disk --force` left slices only in an imported file, and kept those that the seed had.
 - [force-takes-one-slice-for-a-version](bugs/force-takes-one-slice-for-a-version.md): `--force` deleted a last copy because the seed proved another slice of that version.
 - [force-takes-three-imports-for-a-safe-copy](bugs/force-takes-three-imports-for-a-safe-copy.md): `config disk --force` took three imported files for as safe as the seed.
