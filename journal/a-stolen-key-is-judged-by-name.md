@@ -1,6 +1,6 @@
 # A stolen key is judged by its name, and not by its epoch
 
-**Decision.** A charter that lists a key as stolen distrusts that key in every epoch. No epoch retires a charter that declares a theft which ours lacks. This stands.
+**Decision.** A charter that lists a key as stolen distrusts that key in every epoch. No epoch retires a charter that declares a theft which ours lacks. This stands, in the narrower form below.
 
 ## The problem
 
@@ -11,8 +11,8 @@ Epochs put charters in order only along one line. A folder that was restored fro
 If a charter lists a key as stolen:
 
 - Nothing that the key signs follows that charter's catalogue, whichever ancestors it claims.
-- The key counts as retired, so it stops no command, and `catch-up` does not take its revocations unasked.
-- The charter overrules what the key signed in any earlier epoch than the charter's own. The charter of a join always has a later epoch than a move that it joins.
+- If `catch-up` hears of the charter from the swarm, it does not take that key's revocations. At first the key counted as retired everywhere, which [hid a theft that had not been ended](bugs/early-stolen-no-longer-says-behind.md).
+- The charter overrules what the key signed in an earlier epoch than the charter's own, [if both catalogues have an ancestor in that epoch in common](bugs/earlier-build-keeps-a-thiefs-model-unreported.md). The charter of a join always has a later epoch than a move that it joins.
 - A node that has the charter only in a rival takes nothing more under that key, and suspends the versions that the charter disowns.
 
 Rivals that declare more thefts come first, both in a node's memory and in `catch-up --keep swarm`. A thief can choose a version, but cannot declare a theft.

@@ -8,7 +8,7 @@
 
 **Cause.** The copy with the highest version was taken for the swarm's, and each `trackers --add` begins an epoch.
 
-**Fix.** The copy that [declares the most thefts](../a-stolen-key-is-judged-by-name.md) is kept. `catch-up` prints what changes for every other copy, also in a dry run. If no theft tells two copies in force apart, `--keep swarm` refuses.
+**Fix.** The copy that [declares the most thefts](../a-stolen-key-is-judged-by-name.md) is kept. `catch-up` prints what changes for every other copy, also in a dry run. If no theft tells two copies in force apart, `--keep swarm` refuses, [unless the folder lacks a theft](split-after-a-theft-refuses-every-catch-up.md).
 
 At first a plain `catch-up` left out the move, whose key now counts as retired. The script showed that this stranded the donor which had it, so the command still asks for a side.
 

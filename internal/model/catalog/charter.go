@@ -45,10 +45,10 @@ type Charter struct {
 // stops nothing. But it is not undone on the nodes that have it, since it may be the operator's own,
 // from before a restore.
 //
-// A restored folder counts its epochs again, so thefts come before epochs. A stolen key is retired in every epoch, and a charter
-// that declares a theft which c lacks is not one that c has replaced.
+// A restored folder counts its epochs again, so thefts come before epochs. A charter that declares a theft which c lacks is not
+// one that c has replaced.
 func (c Charter) Retires(other Charter) bool {
-	return c.ListsTheft(other.Key) || (other.Epoch < c.RetiredBefore && !c.LacksTheftOf(other))
+	return other.Epoch < c.RetiredBefore && !c.LacksTheftOf(other)
 }
 
 // ListsTheft reports whether c declares a signing key stolen.
@@ -82,11 +82,12 @@ func (c Charter) Disowns(h manifest.Hash, listedBy Key, listedIn uint64) bool {
 	})
 }
 
-// overrules reports whether whatever was signed under an earlier charter may be undone, because its key is stolen, a theft has been
-// declared since, or c says so.
-func (c Charter) overrules(old Charter) bool {
+// overrules reports whether old may be undone, because a theft has been declared since, c says so, or c has joined the move that
+// appointed old's stolen key again.
+func (c Catalog) overrules(old Catalog) bool {
 	since := func(theft Theft) bool { return old.Epoch < theft.Epoch }
-	return old.Epoch < c.Settled || slices.ContainsFunc(c.Thefts, since) || (old.Epoch < c.Epoch && c.ListsTheft(old.Key))
+	joined := old.Epoch < c.Epoch && c.ListsTheft(old.Key) && c.Fork(old).Version/EpochVersions >= old.Epoch
+	return old.Epoch < c.Settled || slices.ContainsFunc(c.Thefts, since) || joined
 }
 
 // SetCharter signs a new charter with the root key, and puts it in the catalogue. It also sets the

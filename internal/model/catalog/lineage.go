@@ -142,11 +142,11 @@ func (c Catalog) Follows(old Catalog) bool {
 	takesBack := func(h manifest.Hash) bool { return old.IsReleased(h.ModelID()) && !c.IsReleased(h.ModelID()) }
 	unexpected := c.HeldBackAfter != 0 && old.Version > c.HeldBackAfter
 	if unexpected && slices.ContainsFunc(c.HeldBack, takesBack) {
-		return c.overrules(old.Charter)
+		return c.overrules(old)
 	}
 	reachesOld := func(ancestors []Stamp) bool { return len(ancestors) > 0 && ancestors[0].Version <= old.Version }
 	beyondMemory := !reachesOld(c.Ancestors) && !reachesOld(c.MoreAncestors)
-	return beyondMemory || c.overrules(old.Charter) || c.DescendsFrom(old.Stamp())
+	return beyondMemory || c.overrules(old) || c.DescendsFrom(old.Stamp())
 }
 
 // Conflicts reports whether each of two catalogues has changes that the other lacks.

@@ -128,10 +128,12 @@ func aheadOf(ours catalog.Catalog, copies []Copy) (ahead []verifiedCopy) {
 	return ahead
 }
 
-// withoutRetired returns the copies whose signing keys neither ours nor another copy has retired.
+// withoutRetired returns the copies whose signing keys neither ours nor another copy has retired, and no copy declares stolen.
+// A theft that only ours declares is not enough: if it has not overruled a copy, it has not ended that key.
 func withoutRetired(ours catalog.Catalog, copies []verifiedCopy) []verifiedCopy {
 	return slices.DeleteFunc(slices.Clone(copies), func(c verifiedCopy) bool {
-		return ours.Retires(c.Charter) || slices.ContainsFunc(copies, func(other verifiedCopy) bool { return other.Retires(c.Charter) })
+		ends := func(other verifiedCopy) bool { return other.Retires(c.Charter) || other.ListsTheft(c.Key) }
+		return ours.Retires(c.Charter) || slices.ContainsFunc(copies, ends)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -85,4 +86,74 @@ func TestARotationDoesNotRetireACharterThatDeclaresAnUnknownTheft(t *testing.T) 
 	if err := hearing(f, swarm).CheckCurrent(); !errors.Is(err, ErrBehind) || len(server.RivalsInForce()) != 1 {
 		t.Errorf("a change gives %v, and the server heeds %d rivals", err, len(server.RivalsInForce()))
 	}
+}
+
+// declaredTooEarly returns a restored folder that has declared a theft in the very epoch in which the thief has published.
+func declaredTooEarly(t *testing.T) (f, thief *Folder) {
+	t.Helper()
+	thief = newFolder(t)
+	f = backUp(t, thief)
+	move(t, thief, 1)
+	publishTiny(t, thief, "m", 2)
+	check(t, f.RotateStolenKey())
+	return f, thief
+}
+
+func wantSecondDeclaration(t *testing.T, f, thief *Folder) {
+	t.Helper()
+	server := follow(t, f)
+	must(server.Offer(must(thief.Envelope())))
+	if err := hearing(f, thief).CheckCurrent(); !errors.Is(err, ErrBehind) || len(server.RivalsInForce()) != 1 {
+		t.Errorf("a change gives %v, and the server heeds %d rivals", err, len(server.RivalsInForce()))
+	}
+	check(t, hearing(f, thief).RotateStolenKey())
+	if c, forged := must(f.Catalog()), must(thief.Catalog()); !c.Follows(forged) || c.LatestTheft() <= forged.Epoch {
+		t.Error("the second declaration does not overrule the thief")
+	}
+}
+
+func TestATheftThatHasUndoneNothingLeavesTheFolderBehind(t *testing.T) {
+	f, thief := declaredTooEarly(t)
+	wantSecondDeclaration(t, f, thief)
+}
+
+func TestAMoveDoesNotHideATheftThatHasUndoneNothing(t *testing.T) {
+	f, thief := declaredTooEarly(t)
+	move(t, f, 1)
+	wantSecondDeclaration(t, f, thief)
+}
+
+func TestARevocationAfterAMoveFromBeforeATheftStands(t *testing.T) {
+	f := newPublicFolder(t)
+	moved := backUp(t, f)
+	check(t, f.RotateStolenKey())
+	move(t, moved, 1)
+	check(t, moved.Revoke(PublicInvite))
+	if must(hearing(f, moved).CatchUp(Mine, false)); must(f.Catalog()).HasPublicInvite() {
+		t.Error("the revoked invite is valid again")
+	}
+}
+
+// joinedMove returns a folder that has caught up with a theft after a move, and a thief who has published on top of the move.
+func joinedMove(t *testing.T) (f, thief *Folder) {
+	t.Helper()
+	swarm := newFolder(t)
+	f = backUp(t, swarm)
+	check(t, swarm.RotateStolenKey())
+	move(t, f, 1)
+	thief = backUp(t, f)
+	must(hearing(f, swarm).CatchUp(Swarms, false))
+	publishTiny(t, thief, "m", 2)
+	return f, thief
+}
+
+func TestAThiefWhomEarlierBuildsStillFollowAfterAJoinedMoveIsReported(t *testing.T) {
+	f, thief := joinedMove(t)
+	server := follow(t, f)
+	must(server.Offer(must(thief.Envelope())))
+	var err error
+	if must(f.Catalog()).LatestTheft() <= must(thief.Catalog()).Epoch && server.Rival() == nil {
+		err = errors.New("no epoch overrules the thief, and the server notes no rival")
+	}
+	knownbug.Shows(t, "joined-move-does-not-quite-end-a-stolen-key", err, "notes no rival")
 }
