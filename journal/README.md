@@ -260,6 +260,8 @@ It has been replaced, but what these pages found about swarms still holds.
 - [rivals](leads/rivals.md): Leads on rivals, rotations and thefts.
 - [evictions](leads/evictions.md): Evictions, forced caps and removal: what held, and leads.
 - [relays](leads/relays.md): Two storms, and the fixes to the network, the limits and privacy.
+- [thefts](leads/thefts.md): Leads on thefts.
+- [last-copies](leads/last-copies.md): Forced deletions and the last fixes, up to 312f05d7.
 
 ## Bugs
 
@@ -276,7 +278,9 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [catch-up-forgets-a-waiting-release](bugs/catch-up-forgets-a-waiting-release.md): After a restore, `catch-up` silently drops a release that was waiting for the seed.
 - [catch-up-keeps-a-self-confirmed-release](bugs/catch-up-keeps-a-self-confirmed-release.md): `catch-up` keeps a release that only the restored server's own tracker has confirmed.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
-- [donors-forced-together-lose-slices](bugs/donors-forced-together-lose-slices.md): Donors that are forced to shrink at the same moment lose slices that would have fitted.
+- [donors-forced-together-lose-slices](bugs/donors-forced-together-lose-slices.md): Donors that are forced to shrink at about the same time lose slices that would have fitted.
+- [force-overlooks-unenrolled-donors-with-no-tracker](bugs/force-overlooks-unenrolled-donors-with-no-tracker.md): With no tracker, `config disk --force` deletes last copies before slices that unenrolled donors have.
+- [joined-move-does-not-quite-end-a-stolen-key](bugs/joined-move-does-not-quite-end-a-stolen-key.md): Catching up after a move from before a theft does not end the stolen key on nodes of 82c33128.
 - [large-enrolled-donor-pins-spare-copies](bugs/large-enrolled-donor-pins-spare-copies.md): Beside one very large enrolled donor, some spare copies never make way for a repair.
 - [large-schemas-fail-anothers-template-again](bugs/large-schemas-fail-anothers-template-again.md): Several huge schemas at once make another client's chat template fail.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
@@ -286,6 +290,8 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [revoking-with-host-stopped-misses-earlier-builds](bugs/revoking-with-host-stopped-misses-earlier-builds.md): A donor that is revoked while no tracker answers is still served by nodes of 82c33128.
 - [rotation-retires-a-newer-key-with-no-theft](bugs/rotation-retires-a-newer-key-with-no-theft.md): `rotate-key` on a moved server retires a key that the folder never had.
 - [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle donor and busy holders, or a tracker that orders nothing.
+- [split-after-a-theft-loses-one-side](bugs/split-after-a-theft-loses-one-side.md): A backup from before a theft keeps only one side of a split swarm.
+- [storm-270331-leaves-three-slices-short](bugs/storm-270331-leaves-three-slices-short.md): In one long storm with nobody enrolled, three slices stayed at two copies.
 - [throttled-udp-fails-a-chat-behind-nat](bugs/throttled-udp-fails-a-chat-behind-nat.md): Throttled UDP fails a chat whose only holder is behind NAT.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
 - [wiped-chatter-changes-a-conversations-version](bugs/wiped-chatter-changes-a-conversations-version.md): After a chatter loses its disk, an API conversation goes on with another version.
@@ -637,9 +643,11 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [drive-mounted-after-the-start-is-never-noted](bugs/drive-mounted-after-the-start-is-never-noted.md): A drive that was mounted after its donor had started was never missed.
 - [dropped-call-changes-version](bugs/dropped-call-changes-version.md): With `parallel_tool_calls: false`, an unchanged conversation moved to other weights.
 - [each-command-deletes-more-under-a-hidden-snapshot](bugs/each-command-deletes-more-under-a-hidden-snapshot.md): Under a snapshot that cannot be seen, each command deleted another 256 MB.
+- [earlier-build-keeps-a-thiefs-model-unreported](bugs/earlier-build-keeps-a-thiefs-model-unreported.md): A chatter of 82c33128 kept a thief's model, and the server reported nothing.
 - [earlier-builds-serve-a-revoked-donor](bugs/earlier-builds-serve-a-revoked-donor.md): Nodes of an earlier build go on serving a donor that is revoked by its id.
 - [earlier-call-arguments-changed](bugs/earlier-call-arguments-changed.md): The arguments of earlier calls were changed on their way back to the model.
 - [early-change-keeps-old-server-alive](bugs/early-change-keeps-old-server-alive.md): After a move by the guide, the old server never stopped.
+- [early-stolen-no-longer-says-behind](bugs/early-stolen-no-longer-says-behind.md): A `rotate-key --stolen` that had undone nothing did not leave the folder behind the swarm.
 - [echoed-fields-refused](bugs/echoed-fields-refused.md): Two client packages were refused for fields that ask for nothing.
 - [emptied-donors-folder-locks-its-chatter-out](bugs/emptied-donors-folder-locks-its-chatter-out.md): A chatter filled a donor's emptied folder, and was then refused its own slices.
 - [empty-replies-change-the-version](bugs/empty-replies-change-the-version.md): Two empty replies handed a conversation to another version.
@@ -676,6 +684,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [flaky-web-server-is-throttled](bugs/flaky-web-server-is-throttled.md): A web server that failed one request in ten made the node throttle itself.
 - [forbidden-tokens-are-chosen](bugs/forbidden-tokens-are-chosen.md): Tokens that the model's file forbids were chosen.
 - [force-believes-a-restarted-tracker](bugs/force-believes-a-restarted-tracker.md): Just after a tracker's restart, `config disk --force` deleted last copies and kept spare ones.
+- [force-believes-in-silent-unenrolled-donors](bugs/force-believes-in-silent-unenrolled-donors.md): `config disk --force` gave no warning when the only other holders had just gone silent.
 - [force-deletes-last-before-spare](bugs/force-deletes-last-before-spare.md): `config disk --force` deleted a withdrawn model's last copies before its spare ones.
 - [force-deletes-last-copies-before-spare-ones](bugs/force-deletes-last-copies-before-spare-ones.md): `config disk --force` deleted last copies, and kept slices that the seed and another donor had.
 - [force-deletes-last-copies-for-a-download](bugs/force-deletes-last-copies-for-a-download.md): `--force` deleted last copies to keep room for a download.
@@ -994,6 +1003,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [overwritten-import-evicts-other-model](bugs/overwritten-import-evicts-other-model.md): `pull` and `export` of a model whose imported file had been overwritten evicted every other model.
 - [overwritten-import-excuses-small-cache](bugs/overwritten-import-excuses-small-cache.md): A mistyped `cache` deleted a pulled model, if that had once been imported from a file that was since overwritten.
 - [overwritten-import-hides-every-other-model](bugs/overwritten-import-hides-every-other-model.md): One overwritten import shut a volunteer out as a source of all its models.
+- [own-changes-under-a-stolen-key-cannot-be-kept](bugs/own-changes-under-a-stolen-key-cannot-be-kept.md): A revocation after a move from a backup of before a theft was undone.
 - [own-chat-spends-monthly-cap](bugs/own-chat-spends-monthly-cap.md): A sharer's own chats counted twice against `monthly-cap`.
 - [own-chatter-on-the-old-server-confirms-a-replaced-version](bugs/own-chatter-on-the-old-server-confirms-a-replaced-version.md): After a move, a chatter on the old server got a replaced version as confirmed.
 - [own-hub-mirror-proves-a-lost-model](bugs/own-hub-mirror-proves-a-lost-model.md): With `HF_ENDPOINT` set, `leave` deleted the last copies of a model that the hub had taken down.
@@ -1304,6 +1314,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
 - [spare-that-rots-under-a-running-donor-is-not-mended](bugs/spare-that-rots-under-a-running-donor-is-not-mended.md): A spare manifest that rotted while its donor ran was not mended, so a second fault lost a retired version's manifest.
 - [split-address-with-a-query](bugs/split-address-with-a-query.md): `publish` refused a split model whose address has a query.
+- [split-after-a-theft-refuses-every-catch-up](bugs/split-after-a-theft-refuses-every-catch-up.md): A backup from before a theft could not catch up with a split swarm.
 - [split-import-lost-with-one-part](bugs/split-import-lost-with-one-part.md): With one file of an imported model missing, the others were ignored too.
 - [split-synthetic-model-differs](bugs/split-synthetic-model-differs.md): A synthetic model in parts gave one reply from the file and another in the swarm.
 - [staged-copies-yield-at-random](bugs/staged-copies-yield-at-random.md): Staged copies made way at random, and left some slices with one copy while others had three.

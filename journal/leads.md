@@ -189,8 +189,9 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - A listed tracker that trickles its catalogue holds up each of the operator's commands for three minutes, `trackers --remove` too.
 - A full tracker treats an operator's visit like any chatter's. It displaces a peer, or is refused and then passes for silence before signing.
 - `kestrel peers NETWORK` lists at most 1,024 peers, and does not say so.
-- A folder that is older than a split, or than a theft that both sides share, can neither join the sides nor keep one, and an error still suggests `--keep swarm`. The operator should be able to name a side.
+- A folder that is older than a split may be unable to join its sides or keep one. The operator should be able to name a side.
 - After a snapshot is rolled back, `catch-up` should undo a donor's revocation that repeats the swarm's catalogue byte for byte. `enrol --remove NAME` acts on the old key of a renewed name.
+- A thief who strips a move from a catalogue's ancestors should be able to stop the operator's commands until another `rotate-key --stolen`.
 - A node of 82c33128 judges stolen keys by their epoch alone.
 
 ## Upgrades

@@ -138,5 +138,5 @@ func (p Place) Safe() bool { return p.risk <= keepsASource }
 // Outranked reports whether a donor of higher rank has the slice.
 func (p Place) Outranked() bool { return p.higher > 0 }
 
-// MayBeLast reports whether the slice is still wanted, and nobody has been heard to have it.
-func (p Place) MayBeLast() bool { return p.risk >= restsOnPresumption }
+// MayBeLast reports whether the slice is still wanted, and nobody has itself said that it has it.
+func (p Place) MayBeLast() bool { return p.risk >= restsOnReport }

@@ -89,3 +89,9 @@ func TestDonorsThatShrinkAtOneMomentTakeDifferentSlices(t *testing.T) {
 		}
 	}
 }
+
+func TestASliceThatOthersAreOnlyReportedToHaveMayBeTheLast(t *testing.T) {
+	if !new(Donor).Place(Slice{}, Sources{Reported: true}).MayBeLast() {
+		t.Error("a tracker's word alone spares the owner the warning")
+	}
+}
