@@ -10,8 +10,9 @@ import "net/netip"
 // Version 10 adds what testdata/frames-10.txt has beyond frames-9.txt.
 // Version 11 tells the operator which invite each member has used, and whether it is an established donor.
 // Version 12 has a witness say whether its copy lies in an imported file.
+// Version 13 has a donor's inventory go on with the slices that it may be about to delete.
 const (
-	Version = 12
+	Version = 13
 	// OldestVersion is the oldest protocol version that this one can talk to.
 	OldestVersion = 9
 )

@@ -34,6 +34,8 @@ const maxReaders = 8
 type Node struct {
 	// Keeper reports whether it is a donor that intends to keep its slices.
 	Keeper func() bool
+	// Stays, if it is set, is like Keeper, but is true for a donor that enrolment leaves out too.
+	Stays func() bool
 	// Checking reports whether it is a donor that has not yet verified what it found on its disk, or a node that is stopping.
 	Checking func() bool
 	// Deleting reports whether it may be about to delete a slice.
@@ -65,6 +67,9 @@ type prover struct {
 func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, node Node) {
 	if node.Custody == nil {
 		node.Custody = func(manifest.Hash) wire.Custody { return wire.Custody{} }
+	}
+	if node.Stays == nil {
+		node.Stays = node.Keeper
 	}
 	p := &prover{
 		meta: meta, holdings: holdings, node: node,

@@ -279,13 +279,13 @@ func TestOnlyADonorSaysWhichRetiredSlicesItKeeps(t *testing.T) {
 	t.Parallel()
 	s, old, asker, other := twoWithAWithdrawnModel(t)
 	storetest.Lose(other.Store, old.Slice(3).Hash)
-	indexes, err := audit.Inventory(t.Context(), asker.Host, other.Host.Self(), old)
-	if err != nil || len(indexes) != old.Len()-1 || slices.Contains(indexes, 3) {
-		t.Errorf("it lists %v: %v", indexes, err)
+	said, err := audit.AskInventory(t.Context(), asker.Host, other.Host.Self(), old)
+	if err != nil || len(said.Kept) != old.Len()-1 || slices.Contains(said.Kept, 3) {
+		t.Errorf("it lists %v: %v", said, err)
 	}
 	chatter := s.Add(wire.Chatter, 1).Start()
 	s.Await("the chatter answers", func() bool {
-		_, err = audit.Inventory(t.Context(), asker.Host, chatter.Host.Self(), old)
+		_, err = audit.AskInventory(t.Context(), asker.Host, chatter.Host.Self(), old)
 		return err == nil || errors.Is(err, wire.ErrMalformed)
 	})
 	if err == nil {

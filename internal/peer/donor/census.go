@@ -23,6 +23,14 @@ type holding struct {
 	place retain.Place
 }
 
+func hashesOf(held []holding) []manifest.Hash {
+	hashes := make([]manifest.Hash, len(held))
+	for i, h := range held {
+		hashes[i] = h.Slice.Hash
+	}
+	return hashes
+}
+
 // A holdersFunc returns the other holders of each of some slices, or of the first few if it fails.
 type holdersFunc func(context.Context, []manifest.Ref) ([][]wire.Source, error)
 

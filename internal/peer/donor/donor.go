@@ -95,7 +95,7 @@ type Donor struct {
 	// sourcelessMirrorBytes is the part of that room whose slices nobody can send just now.
 	sourcelessMirrorBytes atomic.Int64
 
-	// forcing counts the calls of Force that are running.
+	// forcing counts the calls of Force that are running. Shedding rests meanwhile, since its marks would hide what Force has promised.
 	forcing atomic.Int32
 	// deleteErr is what came of the last deletion that was permitted.
 	deleteErr atomic.Pointer[error]
@@ -188,6 +188,7 @@ func (d *Donor) Run(ctx context.Context) error {
 	running.Go(func() { d.followCatalog(ctx) })
 	running.Go(func() { d.keepManifestsSound(ctx) })
 	running.Go(func() { d.keepWithinCap(ctx) })
+	running.Go(func() { d.meetHolders(ctx) })
 	running.Go(func() { d.watchAnchors(work, anchorWatchEvery, d.tryNewAnchor) })
 	running.Go(func() { d.watchAnchors(work, askSeedEvery, d.tryWebOrigins) })
 	running.Go(func() { d.clear(work) })

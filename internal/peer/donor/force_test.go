@@ -2,6 +2,7 @@ package donor_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -47,9 +48,9 @@ func TestAForcedCapWaitsForASlowDonorBeforeItTakesLastCopies(t *testing.T) {
 func TestADonorSaysWhatItKeepsOfAVersionBeforeItHearsThatItIsRetired(t *testing.T) {
 	t.Parallel()
 	_, m, donors := full(t, 2)
-	indexes, err := audit.Inventory(t.Context(), donors[0].Host, donors[1].Host.Self(), m)
-	if err != nil || len(indexes) != m.Len() {
-		t.Errorf("it named %d of its %d slices: %v", len(indexes), m.Len(), err)
+	said, err := audit.AskInventory(t.Context(), donors[0].Host, donors[1].Host.Self(), m)
+	if err != nil || len(said.Kept) != m.Len() {
+		t.Errorf("it named %d of its %d slices: %v", len(said.Kept), m.Len(), err)
 	}
 }
 
@@ -160,4 +161,92 @@ func TestAForcedCapTakesWhatAnUnenrolledDonorHasBeforeALastCopy(t *testing.T) {
 	files.Room.SetLimits(sole.Bytes(), 0)
 	must(t, donor.Force(t.Context(), d))
 	wantOnly(t, files, sole, shared)
+}
+
+func TestDonorsThatAreForcedAtOneMomentKeepAllThatFits(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	donors := s.Donors(4, 100)
+	m := s.Publish("m", 20)
+	awaitWhole(s, m, donors)
+	s.AwaitRest(s.Trackers[0], len(donors), 1)
+	s.Seed.Stop()
+	var forcing sync.WaitGroup
+	for _, d := range donors {
+		d.Donor.Halt("no repair is to hide a loss")
+		forcing.Go(func() {
+			d.Store.Room.SetLimits(int64(m.Len()/len(donors)+1)*trackertest.SliceBytes, 0)
+			if err := donor.Force(t.Context(), d.Donor); err != nil || d.Donor.ExcessBytes() > 0 {
+				t.Errorf("a donor is %d bytes over its cap: %v", d.Donor.ExcessBytes(), err)
+			}
+		})
+	}
+	forcing.Wait()
+	if lost := lostSlices(m, donors); lost > 0 {
+		t.Errorf("%d of %d slices have no copy left", lost, m.Len())
+	}
+}
+
+func TestAForcedDonorPassesAuditsAndAnInterruptionLeavesNoMarks(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Pointer[func()]
+	s := trackertest.New(t, 1)
+	other := s.Add(wire.Donor, 50)
+	other.Disguise = func(r store.Reader) store.Reader { return watchedStore{r, &asked} }
+	donors := append(s.Donors(1, 50), other.Start())
+	m := s.Publish("m", 5)
+	awaitWhole(s, m, donors)
+	s.AwaitRest(s.Trackers[0], 2, 1)
+	s.Seed.Stop()
+	self := donors[0].Host.Self()
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	asked.Store(new(func() {
+		if said, _ := audit.AskInventory(ctx, other.Host, self, m); len(said.Undecided) == m.Len() {
+			if err := audit.Examine(t.Context(), other.Host, audit.Claim{Peer: self, Samples: []audit.Sample{{Ref: m.Ref(2), Slice: m.Slice(2)}}}); err != nil {
+				t.Errorf("an audit of a marked slice fails: %v", err)
+			}
+			interrupt()
+		}
+	}))
+	forced, files := twin(t, donors[0], donor.Config{})
+	files.Room.SetLimits(1, 0)
+	err := donor.Force(ctx, forced)
+	said, _ := audit.AskInventory(t.Context(), other.Host, self, m)
+	if err == nil || len(files.List()) < m.Len() || len(said.Kept) < m.Len() {
+		t.Errorf("it ended with %v, has %d of its %d slices, and vouches for %d", err, len(files.List()), m.Len(), len(said.Kept))
+	}
+}
+
+func TestAForcedCapAsksUnenrolledDonorsThemselves(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func(*testing.T, *trackertest.Swarm, *trackertest.Node){
+		"with no tracker": func(_ *testing.T, s *trackertest.Swarm, _ *trackertest.Node) { s.Trackers[0].Stop() },
+		"for a retired version": func(t *testing.T, s *trackertest.Swarm, n *trackertest.Node) {
+			must(t, s.Folder.Withdraw("sole"))
+			withdraw(t, s, n, "shared")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := trackertest.New(t, 1)
+			n := s.Enrolled("alice", 50)
+			shared := s.Publish("shared", 5)
+			awaitWhole(s, shared, []*trackertest.Node{n})
+			later := s.Add(wire.Donor, 50).Start()
+			awaitWhole(s, shared, []*trackertest.Node{later})
+			later.Donor.Halt("it is to have only one model")
+			sole := s.Publish("sole", 5)
+			awaitWhole(s, sole, []*trackertest.Node{n})
+			s.Await("it has heard of the later donor", func() bool {
+				return slices.ContainsFunc(n.TrackerClient.Remembered(), func(p wire.Source) bool { return p.ID == later.ID })
+			})
+			befall(t, s, n)
+			s.Seed.Stop()
+			d, files := twin(t, n, donor.Config{})
+			files.Room.SetLimits(sole.Bytes(), 0)
+			must(t, donor.Force(t.Context(), d))
+			wantOnly(t, files, sole, shared)
+		})
+	}
 }

@@ -179,13 +179,17 @@ func (d *Donor) trimObsolete(ctx context.Context) {
 	}
 	d.cfg.Store.Cache.FreeAbandoned(shortBytes)
 	d.belowHeadroom.Store(shortBytes > 0)
-	if d.ExcessBytes() > 0 && d.markedVersion.Load() == d.cfg.Metadata.Catalog().Version {
+	due := d.ExcessBytes() > 0 && d.forcing.Load() == 0
+	if due && d.markedVersion.Load() == d.cfg.Metadata.Catalog().Version {
 		d.makeWay(ctx)
 	}
 }
 
 // sheddableBytes returns the part of the excess that shedding is to free.
 func (d *Donor) sheddableBytes() int64 {
+	if d.forcing.Load() > 0 {
+		return 0
+	}
 	// Listed slices go in place of obsolete ones only once those have turned out to be last copies.
 	if d.vacating() || d.withholdsRetired() {
 		return d.ExcessBytes()

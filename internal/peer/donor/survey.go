@@ -23,8 +23,11 @@ type survey struct {
 	held  []holding
 	// onSeed has each slice that a tracker has answered for, and says whether it knows of a seed that has it.
 	onSeed map[manifest.Hash]bool
-	// asked holds the donors that trackers have named as keepers, and reported the slices that they say any other donor has.
-	asked    map[wire.PeerID]bool
+	// answered holds the donors that gave their inventories when they were last asked.
+	answered roster
+	// uncounted and undecided hold, for each slice, the donors whose inventories have it in the list of that name.
+	uncounted, undecided map[manifest.Hash][]wire.Source
+	// reported holds the slices that a tracker says an unenrolled donor has, which has given no inventory.
 	reported map[manifest.Hash]bool
 	// origins holds, for each version, a seed or web server that has just proved one of its slices. A tracker also names a seed that has
 	// died, or whose file has been deleted.
@@ -40,36 +43,58 @@ func (d *Donor) survey(ctx context.Context, hashes []manifest.Hash, patience tim
 	defer asking.Wait()
 	asking.Go(func() { s.askOrigins(ctx, hashes, patience) })
 	s.askDonors(ctx, hashes, patience)
-	if d.cfg.Metadata.Catalog().Enrols() {
-		s.lookForUnenrolled(ctx, patience)
-	}
 	return s
 }
 
-// lookForUnenrolled fills in reported, for the listed slices that seem to be last copies. Only an ordinary lookup names such donors.
-func (s *survey) lookForUnenrolled(ctx context.Context, patience time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	trackers := s.donor.cfg.Trackers
+// askUnenrolled returns the inventories of donors that have not been asked yet, and may have slices which seem to be last copies. Only
+// an ordinary lookup names those that enrolment leaves out. It fills in reported.
+func (s *survey) askUnenrolled(ctx context.Context, asked roster, patience time.Duration) []inventory {
+	d := s.donor
 	var scarce []audit.Sample
 	for _, h := range s.held {
-		if len(h.holders) == 0 && s.donor.about(h.Slice.Hash).Listed && trackers.Led() {
+		if _, lookedUp := s.onSeed[h.Slice.Hash]; lookedUp && len(h.holders) == 0 {
 			scarce = append(scarce, h.Sample)
 		}
 	}
-	sourcesOf := func(ctx context.Context, refs []manifest.Ref) ([][]wire.Source, error) {
-		return trackers.Lookup(ctx, refs, wire.ClassExtra)
-	}
-	isUnaskedDonor := func(h wire.Source) bool { return h.Whole && h.Role == wire.Donor && !s.asked[h.ID] }
-	s.reported = make(map[manifest.Hash]bool)
-	for batch := range slices.Chunk(scarce, wire.MaxLookupRefs) {
-		for _, h := range lookUp(ctx, batch, sourcesOf) {
-			s.reported[h.Slice.Hash] = slices.ContainsFunc(h.holders, isUnaskedDonor)
+	named := lookUpBriefly(ctx, scarce, patience, d.cfg.Trackers.AnyHolders)
+	settled := make(map[wire.PeerID]bool)
+	for _, donors := range asked {
+		for id := range donors {
+			settled[id] = true
 		}
+	}
+	for i, h := range named {
+		named[i].holders = slices.DeleteFunc(h.holders, func(h wire.Source) bool { return settled[h.ID] })
+	}
+	others := make(roster)
+	d.enlist(others, named)
+	inventories := d.askInventories(ctx, others, patience)
+	for _, inv := range inventories {
+		settled[inv.peer.ID] = true
+	}
+	s.reported = make(map[manifest.Hash]bool)
+	for _, h := range named {
+		s.reported[h.Slice.Hash] = slices.ContainsFunc(h.holders, func(h wire.Source) bool { return h.Whole && !settled[h.ID] })
+	}
+	return inventories
+}
+
+// hear replaces what the survey knows of other donors with what their inventories say.
+func (s *survey) hear(inventories []inventory) {
+	hashes := hashesOf(s.held)
+	keepers := keepersOf(hashes, inventories)
+	for i, hash := range hashes {
+		s.held[i].holders = keepers[hash]
+	}
+	s.uncounted = listersOf(hashes, inventories, func(inv inventory) []uint32 { return inv.uncounted })
+	s.undecided = listersOf(hashes, inventories, func(inv inventory) []uint32 { return inv.undecided })
+	s.answered = make(roster)
+	for _, inv := range inventories {
+		s.answered.add(inv.model, inv.peer)
 	}
 }
 
-// askDonors fills in held, onSeed and asked.
+// askDonors fills in everything that does not concern origins.
 func (s *survey) askDonors(ctx context.Context, hashes []manifest.Hash, patience time.Duration) {
 	d := s.donor
 	var listed, unlisted []audit.Sample
@@ -84,30 +109,29 @@ func (s *survey) askDonors(ctx context.Context, hashes []manifest.Hash, patience
 		}
 	}
 	s.onSeed = make(map[manifest.Hash]bool)
-	s.held = lookUp(ctx, listed, func(ctx context.Context, refs []manifest.Ref) ([][]wire.Source, error) {
-		return d.holdersBriefly(ctx, refs, patience)
-	})
+	s.held = lookUpBriefly(ctx, listed, patience, d.cfg.Trackers.Holders)
 	unanswered := listed[len(s.held):]
-	confirmed := d.confirmKeepers(ctx, s.held, patience)
-	s.asked = make(map[wire.PeerID]bool)
-	for i, h := range s.held {
-		for _, named := range h.holders {
-			s.asked[named.ID] = true
-		}
+	for _, h := range s.held {
 		s.onSeed[h.Slice.Hash] = len(d.donorsAmong(h.holders)) < len(h.holders)
-		s.held[i].holders = confirmed[h.Slice.Hash]
 	}
+	asked := make(roster)
 	// The tracker may have gone before the donor has noticed.
 	if answers := len(s.held) > 0 || len(listed) == 0; answers && d.cfg.Trackers.Led() {
-		keepers := keepersOf(unlistedHashes, d.retiredInventories(ctx, unlistedHashes, patience))
+		asked = d.retiredRoster(ctx, unlistedHashes, patience)
 		for _, sample := range unlisted {
-			s.held = append(s.held, holding{Sample: sample, holders: keepers[sample.Slice.Hash]})
+			s.held = append(s.held, holding{Sample: sample})
 			s.onSeed[sample.Slice.Hash] = false
 		}
 	} else {
 		unanswered = append(unanswered, unlisted...)
 	}
-	s.held = append(s.held, d.askRemembered(ctx, unanswered, patience)...)
+	s.held = append(s.held, d.amongRemembered(unanswered)...)
+	d.enlist(asked, s.held)
+	inventories := d.askInventories(ctx, asked, patience)
+	s.hear(inventories)
+	if d.cfg.Metadata.Catalog().Enrols() && d.cfg.Trackers.Led() {
+		s.hear(append(inventories, s.askUnenrolled(ctx, asked, patience)...))
+	}
 }
 
 // askOrigins fills in origins, refused and unheard.
@@ -163,23 +187,23 @@ func (s *survey) sources(h holding) retain.Sources {
 	_, answered := s.onSeed[h.Slice.Hash]
 	sources := s.donor.sourcesIfProved(h)
 	sources.Anchored = false
-	sources.Reported = s.reported[h.Slice.Hash]
+	sources.Reported = s.reported[h.Slice.Hash] || len(s.uncounted[h.Slice.Hash]) > 0
+	sources.Undecided = s.donor.donorsAmong(s.undecided[h.Slice.Hash])
 	_, sources.Probable = s.originOf(h)
 	sources.Presumed = sources.Probable || s.unheard[h.Ref.Model] || (!answered && !s.refused[h.Ref.Model])
 	return sources
 }
 
-// holdersBriefly is like trackerclient.Client.Holders, but goes on only for as long as the trackers answer promptly, and returns
-// the lists that it has by then.
-func (d *Donor) holdersBriefly(ctx context.Context, refs []manifest.Ref, patience time.Duration) (lists [][]wire.Source, _ error) {
-	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
+// lookUpBriefly is like lookUp, but goes on only for as long as the trackers answer promptly.
+func lookUpBriefly(ctx context.Context, samples []audit.Sample, patience time.Duration, holders holdersFunc) (held []holding) {
+	for batch := range slices.Chunk(samples, wire.MaxLookupRefs) {
 		lookup, cancel := context.WithTimeout(ctx, patience)
-		found, err := d.cfg.Trackers.Holders(lookup, batch)
+		found := lookUp(lookup, batch, holders)
+		late := lookup.Err() != nil
 		cancel()
-		if err != nil {
-			return lists, err
+		if held = append(held, found...); late || len(found) < len(batch) {
+			break
 		}
-		lists = append(lists, found...)
 	}
-	return lists, nil
+	return held
 }

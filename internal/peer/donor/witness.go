@@ -39,10 +39,9 @@ func (d *Donor) examineWitness(ctx context.Context, claim audit.Claim) (audit.Te
 	return t, err
 }
 
-// custody says how the donor keeps a slice that it proves to another. During a forced deletion any copy may go on answers that
-// are older than the proof. So each is then called imported, which is how a witness says that it is no anchor.
+// custody says how the donor keeps a slice that it proves to another.
 func (d *Donor) custody(hash manifest.Hash) wire.Custody {
 	imported := d.cfg.Store.Imports.Linked(hash)
 	slice := d.about(hash)
-	return wire.Custody{Imported: imported || d.forcing.Load() > 0, Pinned: imported || slice.Mirrored || slice.OfOtherSwarm}
+	return wire.Custody{Imported: imported, Pinned: imported || slice.Mirrored || slice.OfOtherSwarm}
 }

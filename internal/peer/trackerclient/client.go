@@ -173,7 +173,7 @@ func (c *Client) Run(ctx context.Context) error {
 	// A node that is stopping may close its store while its host still answers audits.
 	unready := func() bool { return c.checking() || ctx.Err() != nil }
 	audit.Serve(c.host, c.metadata, c.holdings, audit.Node{
-		Keeper: c.keeper, Checking: unready, Deleting: c.isDeleting, Dropped: c.droppedLately, Find: c.findSlice,
+		Keeper: c.keeper, Stays: c.stays, Checking: unready, Deleting: c.isDeleting, Dropped: c.droppedLately, Find: c.findSlice,
 		Custody: c.custody, Served: c.served, Upload: c.upload,
 	})
 	running.Go(func() {

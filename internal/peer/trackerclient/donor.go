@@ -238,15 +238,19 @@ func (c *Client) isDeleting(h manifest.Hash) bool {
 
 func (c *Client) checking() bool { return c.role == wire.Donor && c.Standing() == wire.Checking }
 
-// keeper reports whether others may rely on the node's copies when they delete their own.
-func (c *Client) keeper() bool {
+// stays reports whether the node is a donor that intends to keep its copies.
+func (c *Client) stays() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.standing == wire.Keeping && !c.driveAway
+}
+
+// keeper reports whether others may rely on the node's copies when they delete their own.
+func (c *Client) keeper() bool {
 	// Where donors are enrolled, one that does not know that it is enrolled may delete its copies at any time, so no other donor
 	// may rely on them.
 	signed := c.metadata.Catalog()
-	mayWitness := signed.MayWitness(signed.Credential(c.host.Self().ID, c.metadata.Ticket()))
-	return c.standing == wire.Keeping && mayWitness && !c.driveAway
+	return c.stays() && signed.MayWitness(signed.Credential(c.host.Self().ID, c.metadata.Ticket()))
 }
 
 // Taking tells all trackers that the node has begun to fetch slices to keep, so

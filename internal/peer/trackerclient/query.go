@@ -61,10 +61,19 @@ func (c *Client) Holders(ctx context.Context, refs []manifest.Ref) ([][]wire.Sou
 }
 
 // PossibleHolders is like Holders, but also returns the donors that only may have a slice.
-func (c *Client) PossibleHolders(ctx context.Context, refs []manifest.Ref) (lists [][]wire.Source, _ error) {
+func (c *Client) PossibleHolders(ctx context.Context, refs []manifest.Ref) ([][]wire.Source, error) {
+	return c.holders(ctx, refs, true)
+}
+
+// AnyHolders is like PossibleHolders, but also returns the donors that enrolment leaves out.
+func (c *Client) AnyHolders(ctx context.Context, refs []manifest.Ref) ([][]wire.Source, error) {
+	return c.holders(ctx, refs, false)
+}
+
+func (c *Client) holders(ctx context.Context, refs []manifest.Ref, keepers bool) (lists [][]wire.Source, _ error) {
 	turn := c.holdersAsked.Add(1) - 1
 	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
-		query := &wire.Lookup{Class: wire.ClassExtra, Refs: slices.Clone(batch), Unlisted: true, Keepers: true}
+		query := &wire.Lookup{Class: wire.ClassExtra, Refs: slices.Clone(batch), Unlisted: true, Keepers: keepers}
 		subj := about(batch[0].Model)
 		subj.preferred += turn
 		found, err := c.sources(ctx, subj, query, len(batch))

@@ -19,10 +19,12 @@ type Sources struct {
 	Anchored bool
 	// Probable means that an anchor has just proved other slices of its version, and refused none.
 	Probable bool
-	// Donors lists the other donors that are said to have it.
+	// Donors lists the other donors that are said to keep it.
 	Donors []wire.PeerID
-	// Reported means that a tracker names a donor that cannot be asked, since enrolment leaves it out.
+	// Reported means that a donor which enrolment leaves out is said to keep it.
 	Reported bool
+	// Undecided lists the donors that have it, but may be about to delete it too.
+	Undecided []wire.PeerID
 	// Presumed means that it should have a source of which nothing is known, such as a web server that has not answered.
 	Presumed bool
 }
@@ -38,10 +40,9 @@ const (
 	// restsOnQuorum means that wire.Floor donors of higher rank say that they have it. All of those copies may be imported files.
 	restsOnQuorum
 	restsOnSample
-	// restsOnHigherDonor means that a donor has it which, if it is honest, gives it up later than this one, or that wire.Floor others do.
-	restsOnHigherDonor
-	restsOnLowerDonor
+	restsOnDonor
 	restsOnReport
+	restsOnUndecided
 	restsOnPresumption
 	losesLastCopy
 )
@@ -63,17 +64,16 @@ type Place struct {
 	worth worth
 	// donors counts the other donors that have the slice, and higher those of them that outrank this one.
 	donors, higher int
-	rank           manifest.Hash
+	// higherUndecided counts the undecided donors that outrank this one.
+	higherUndecided int
+	rank            manifest.Hash
 }
 
 // Place returns a slice's position in the order of deletion.
 func (d *Donor) Place(s Slice, sources Sources) Place {
 	p := Place{worth: worthOf(s), donors: len(sources.Donors), rank: wire.Rank(s.Hash, d.Self)}
-	for _, id := range sources.Donors {
-		if wire.Outranks(s.Hash, id, d.Self) {
-			p.higher++
-		}
-	}
+	p.higher = d.outrankedBy(s.Hash, sources.Donors)
+	p.higherUndecided = d.outrankedBy(s.Hash, sources.Undecided)
 	switch {
 	case s.OfOtherSwarm: // This swarm's copies are of no use to that one.
 		p.risk = restsOnPresumption
@@ -87,18 +87,28 @@ func (d *Donor) Place(s Slice, sources Sources) Place {
 		p.risk = restsOnQuorum
 	case sources.Probable:
 		p.risk = restsOnSample
-	case p.higher > 0 || p.donors >= wire.Floor:
-		p.risk = restsOnHigherDonor
 	case p.donors > 0:
-		p.risk = restsOnLowerDonor
+		p.risk = restsOnDonor
 	case sources.Reported:
 		p.risk = restsOnReport
+	case len(sources.Undecided) > 0:
+		p.risk = restsOnUndecided
 	case sources.Presumed:
 		p.risk = restsOnPresumption
 	default:
 		p.risk = losesLastCopy
 	}
 	return p
+}
+
+// outrankedBy counts those of some donors that outrank this one for a slice.
+func (d *Donor) outrankedBy(hash manifest.Hash, donors []wire.PeerID) (n int) {
+	for _, id := range donors {
+		if wire.Outranks(hash, id, d.Self) {
+			n++
+		}
+	}
+	return n
 }
 
 func worthOf(s Slice) worth {
@@ -126,7 +136,7 @@ func (p Place) Compare(q Place) int {
 // compareRoughly ignores copies beyond wire.Floor, of which a tracker names only a sample.
 func (p Place) compareRoughly(q Place) int {
 	return cmp.Or(int(p.risk-q.risk), int(p.worth-q.worth),
-		min(q.donors, wire.Floor)-min(p.donors, wire.Floor), min(q.higher, wire.Floor)-min(p.higher, wire.Floor))
+		min(q.donors, wire.Floor)-min(p.donors, wire.Floor), q.higherUndecided-p.higherUndecided, min(q.higher, wire.Floor)-min(p.higher, wire.Floor))
 }
 
 // ScarcerThan reports whether a slice has lost copies that matter, since it had an earlier place.
@@ -135,8 +145,11 @@ func (p Place) ScarcerThan(earlier Place) bool { return p.compareRoughly(earlier
 // Safe reports whether the slice is discarded, or keeps a source even if other donors delete what they can at the same moment.
 func (p Place) Safe() bool { return p.risk <= keepsASource }
 
+// spare reports whether the slice is safe, or somebody is said to keep it.
+func (p Place) spare() bool { return p.risk <= restsOnReport }
+
 // Outranked reports whether a donor of higher rank has the slice.
 func (p Place) Outranked() bool { return p.higher > 0 }
 
-// MayBeLast reports whether the slice is still wanted, and nobody has itself said that it has it.
+// MayBeLast reports whether the slice is still wanted, and no holder that counts has said that it keeps it.
 func (p Place) MayBeLast() bool { return p.risk >= restsOnReport }

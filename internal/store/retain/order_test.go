@@ -95,3 +95,16 @@ func TestASliceThatOthersAreOnlyReportedToHaveMayBeTheLast(t *testing.T) {
 		t.Error("a tracker's word alone spares the owner the warning")
 	}
 }
+
+func TestAStrangersWordComesAfterThatOfEveryHolderThatCounts(t *testing.T) {
+	one := []wire.PeerID{{1}}
+	var places []Place
+	for _, sources := range []Sources{{Probable: true}, {Donors: one}, {Reported: true, Undecided: one}, {Undecided: one}, {}} {
+		places = append(places, new(Donor).Place(Slice{}, sources))
+	}
+	for i, p := range places[1:] {
+		if !p.ScarcerThan(places[i]) {
+			t.Errorf("%+v does not go after %+v", p, places[i])
+		}
+	}
+}
