@@ -98,6 +98,8 @@ type Catalog struct {
 	// HeldBack names versions of models that the operator has published, but that this catalogue leaves
 	// out because no seed is running.
 	HeldBack []manifest.Hash `json:"held_back,omitempty"`
+	// HeldBackNames gives the model's name for each of those that is its latest version.
+	HeldBackNames map[manifest.Hash]string `json:"held_back_names,omitempty"`
 	// HeldBackAfter is the version that the swarm was thought to have when they began to wait, or zero if that is not known. See Follows.
 	HeldBackAfter uint64 `json:"held_back_after,omitzero"`
 

@@ -38,7 +38,7 @@ type CaughtUp struct {
 	WasBehind bool `json:"was_behind"`
 	// ByRetiredKey means that a retired key has signed some of those changes.
 	ByRetiredKey bool `json:"by_retired_key,omitempty"`
-	// Conflicts says what was chosen where the two sides contradict each other, and how to choose otherwise.
+	// Conflicts says what was chosen where the two sides contradict each other, and what the operator must do again.
 	Conflicts []string `json:"conflicts,omitempty"`
 }
 
@@ -74,7 +74,7 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		}
 		base, found := f.commonAncestor(d.parent, ahead[0].Catalog, d.restored)
 		descends := found && base.Stamp() == d.parent.Stamp() && ahead[0].Version > d.parent.Version
-		released := releaseHeldBack(d.parent, ahead)
+		released := d.releaseHeldBack(ahead, keep)
 		if keep == Swarms {
 			d.precautions = precautions{RevokedDonors: d.precautions.RevokedDonors}
 		}
@@ -90,6 +90,9 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		done = CaughtUp{Folder: changes(d.parent, d.Catalog), Swarm: changes(ahead[0].Catalog, d.Catalog), WasBehind: true}
 		if keep == Swarms {
 			d.noteDismissed(ahead[0], ahead[1:])
+		}
+		if keep != Mine {
+			d.noteHeldBack(ahead)
 		}
 		done.Conflicts = d.conflicts
 		done.ByRetiredKey = len(ahead) > len(inForce)

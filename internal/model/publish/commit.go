@@ -145,6 +145,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		d.noteWithdrawals(d.parent)
 		retire(&d.Catalog, d.parent.Models...)
 		d.HeldBack = nil // The folder's own catalogue is never an interim one.
+		d.HeldBackNames = nil
 		d.HeldBackAfter = 0
 		signed, err := d.sign()
 		if err != nil {

@@ -30,6 +30,7 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 		unannounced := f.neverAnnounced(d.parent, latestAgreed(copies, d.parent) == theirs.Version)
 		interim := d.Catalog
 		interim.Models = slices.Clone(d.Models)
+		interim.HeldBackNames = make(map[manifest.Hash]string)
 		for i, m := range d.Models {
 			served, _ := theirs.Named(m.Name)
 			// A version that this folder has never listed is one that CatchUp has dismissed.
@@ -39,6 +40,7 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 			undoesNothing := !announced && (slices.Contains(unannounced, m) || served.Manifest == m.Manifest)
 			if wasOurs && !withdrawn && undoesNothing && mayHoldBack(m) {
 				interim.Models[i] = served
+				interim.HeldBackNames[m.Manifest] = m.Name
 				heldBack = append(heldBack, m.Name)
 			}
 		}
@@ -113,23 +115,6 @@ func (f *Folder) waitingVersions(ours, theirs catalog.Catalog, names []string) (
 		names = stillWaiting
 	}
 	return waiting
-}
-
-// releaseHeldBack gives interim copies the versions that they hold back and that ours lists, so that catching up does not undo
-// those. It reports whether there was any.
-func releaseHeldBack(ours catalog.Catalog, copies []verifiedCopy) (released bool) {
-	for i := range copies {
-		theirs := &copies[i]
-		for j, m := range theirs.Models {
-			own, _ := ours.Named(m.Name) // The zero hash of a missing model is in no list.
-			if slices.Contains(theirs.HeldBack, own.Manifest) && !hasHeardOf(theirs.Catalog, own) {
-				theirs.Models[j] = own
-				theirs.Staged = slices.DeleteFunc(theirs.Staged, func(m catalog.Model) bool { return m.Manifest == own.Manifest })
-				released = true
-			}
-		}
-	}
-	return released
 }
 
 // Lists reports whether the copy is genuine and lists these versions of models, which the swarm may then have.

@@ -1,0 +1,70 @@
+package publish
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// This file keeps CatchUp from dropping the versions that an interim catalogue holds back.
+
+// releaseHeldBack gives interim copies the versions that they hold back, and that the folder has released, or has staged beside the version
+// that they serve. It reports whether there was any.
+func (d *draft) releaseHeldBack(copies []verifiedCopy, keep Side) (released bool) {
+	for i := range copies {
+		theirs := &copies[i].Catalog
+		dismissed := keep == Mine || (keep == Swarms && i > 0)
+		for j, served := range theirs.Models {
+			own, _ := d.parent.Named(served.Name) // The zero hash of a missing model is in no list.
+			if staged, ok := d.stagedAndAwaited(*theirs, served); ok && !dismissed && own.Manifest == served.Manifest {
+				own = staged
+				d.released = union(d.released, own.Manifest) // It may go on waiting for the seed.
+			}
+			if slices.Contains(theirs.HeldBack, own.Manifest) && !hasHeardOf(*theirs, own) {
+				theirs.Models[j] = own
+				theirs.Staged = slices.DeleteFunc(theirs.Staged, func(m catalog.Model) bool { return m.Manifest == own.Manifest })
+				retire(theirs, served)
+				released = true
+			}
+		}
+	}
+	return released
+}
+
+// stagedAndAwaited returns the folder's staged version of a model as it would be released, and reports whether an interim catalogue
+// waits for that version and the folder has its records.
+func (d *draft) stagedAndAwaited(interim catalog.Catalog, served catalog.Model) (catalog.Model, bool) {
+	staged, _ := d.parent.StagedNamed(served.Name)
+	if !awaits(interim, staged.Manifest) {
+		return staged, false
+	}
+	overrideTexts(&staged, firstOfEach(markedTexts(staged), markedTexts(served), d.folder.saidOf(d.parent, served.Name)))
+	staged.NameReusedIn = served.NameReusedIn
+	_, noRecords := d.folder.source(staged)
+	return staged, noRecords == nil
+}
+
+// awaits reports whether an interim catalogue holds back a version that the operator has not replaced in its turn.
+func awaits(interim catalog.Catalog, h manifest.Hash) bool {
+	_, replaced := interim.RetiredVersion(h)
+	return slices.Contains(interim.HeldBack, h) && !replaced
+}
+
+// noteHeldBack tells the operator of each version that one of the copies waits for, and that the draft has not released.
+func (d *draft) noteHeldBack(copies []verifiedCopy) {
+	for _, theirs := range copies {
+		for _, h := range theirs.HeldBack {
+			if !awaits(theirs.Catalog, h) || d.IsReleased(h.ModelID()) || d.ListsTheft(theirs.Key) {
+				continue
+			}
+			name := theirs.HeldBackNames[h]
+			if manifest.CheckName(name) != nil {
+				name = "NAME" // Earlier builds did not sign the name.
+			}
+			d.conflicts = union(d.conflicts, fmt.Sprintf("The release of %s@%.12s was waiting for the seed, and this folder cannot make it, so chats get another version. "+
+				"To release it, run `kestrel publish FILE --name %[1]s` with its file or address.", name, h))
+		}
+	}
+}
