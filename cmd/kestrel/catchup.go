@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,6 +14,7 @@ import (
 func newCatchUpCommand(env *environment) *cobra.Command {
 	var dryRun bool
 	var keep publish.Side
+	var keepReleases, undoReleases []string
 	var root rootFlag
 	cmd := &cobra.Command{
 		Use:   "catch-up",
@@ -30,7 +30,8 @@ changed the trackers or the signing key, or if the swarm's signing key is not in
 With --keep, only one side's changes stay. But an invite that either side has revoked stays revoked, and a
 seed or a tracker that either side has removed stays removed, unless the swarm would be left with no
 tracker. If the swarm has declared a theft since the backup, only --keep swarm is possible, and it also
-keeps the trackers that you have added.
+keeps the trackers that you have added. If the swarm itself has split, catch-up prints a name for each side,
+which --keep takes too.
 
 Changes that were signed with a key which rotate-key has retired are taken only with --keep both or --keep
 swarm. Dismiss them with --keep mine.
@@ -44,10 +45,17 @@ with --dry-run first, and if they are not yours, run kestrel rotate-key --stolen
 			if err != nil {
 				return err
 			}
-			if !slices.Contains([]publish.Side{publish.Unchosen, publish.Both, publish.Mine, publish.Swarms}, keep) {
-				return errors.New("--keep takes both, mine or swarm")
+			stands := make(map[string]bool)
+			for _, name := range keepReleases {
+				stands[name] = true
 			}
-			done, err := root.of(folder).CatchUp(keep, dryRun)
+			for _, name := range undoReleases {
+				if stands[name] {
+					return fmt.Errorf("give %s to --keep-release or to --undo-release, and not to both", name)
+				}
+				stands[name] = false
+			}
+			done, err := root.of(folder).WithReleases(stands).CatchUp(keep, dryRun)
 			if err != nil {
 				return root.explain(err)
 			}
@@ -79,6 +87,8 @@ with --dry-run first, and if they are not yours, run kestrel rotate-key --stolen
 	}
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "print the changes, and do not make them")
 	cmd.Flags().StringVar((*string)(&keep), "keep", "", "whose changes to keep: `both`, mine or swarm (default both, without those of a retired key)")
+	cmd.Flags().StringArrayVar(&keepReleases, "keep-release", nil, "keep the release of this `model`, although the other side gave that version up")
+	cmd.Flags().StringArrayVar(&undoReleases, "undo-release", nil, "take back the release of this `model`, if the other side gave that version up")
 	root.declare(cmd)
 	env.declareJSON(cmd)
 	return cmd

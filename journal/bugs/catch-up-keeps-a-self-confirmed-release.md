@@ -1,13 +1,15 @@
-# `catch-up` keeps a release that only the restored server's own tracker has confirmed
+# `catch-up` kept a release that only the restored server's own tracker had confirmed
 
-**Open.**
+**Fixed.**
 
 **Found by** a review of changed tests, which saw that this case had been dropped.
 
-**How it shows.** The swarm gives up a staged version by staging another. A restored server hears from nobody, confirms its own catalogue, and releases the first version. That is suspended once the swarm is heard, but `catch-up` keeps it released, and says so.
+**How it showed.** The swarm gave up a staged version by staging another. A restored server heard from nobody, confirmed its own catalogue, and released the first version. That was suspended once the swarm was heard, but `catch-up` kept it released.
 
-**Cause.** A release that a tracker has confirmed stands against what a stale folder has staged, and [nothing shows which side is the stale one](../which-side-of-a-fork-is-stale.md).
+**Cause.** A release that a tracker had confirmed stood against what a stale folder had staged, and [nothing shows which side is the stale one](../which-side-of-a-fork-is-stale.md). An earlier rule passed this case by guessing, and was removed.
 
-**What was tried.** An earlier rule passed this case by guessing the stale side, and was removed. Nothing has been tried since. The best design is for `catch-up` to refuse such a join until the operator says whether the release stands.
+**Fix.** `catch-up` signs nothing until it is given `--keep-release NAME` or `--undo-release NAME`. A dry run asks the same question. A release that no tracker has confirmed, or whose version the other side has cancelled, is still taken back without one.
 
-**Test.** `TestARestoredFolderTakesBackAReleaseThatOnlyItsOwnTrackerHasConfirmed`.
+**Cost.** The operator needs one more command, also where the release was right. The version stays suspended until then.
+
+**Test.** `TestARestoredFolderTakesBackAReleaseThatOnlyItsOwnTrackerHasConfirmed` and `TestAConfirmedReleaseStandsAgainstWhatAStaleFolderHasStaged`.

@@ -1,13 +1,17 @@
-# A backup from before a theft keeps only one side of a split swarm
+# A backup from before a theft chose one side of a split swarm by itself
 
-**Open.**
+**Fixed.**
 
 **Found by** a test that was written beside a related fix.
 
-**How it shows.** After the backup a theft is declared, and the swarm then splits. In the restored folder, `catch-up --keep swarm` keeps the side with the higher version, and undoes the other's bans and replacements. It prints them, also with `--dry-run`, so that the operator can make them again.
+**How it showed.** After the backup a theft was declared, and the swarm then split. In the restored folder, `catch-up --keep swarm` kept the side with the higher version, and undid the other's bans and replacements.
 
-**Cause.** `join` can merge the swarm's sides only together with the folder's own, which may be a thief's.
+**Cause.** Refusing to choose had [left no way to catch up](split-after-a-theft-refuses-every-catch-up.md), so the command guessed.
 
-**What was tried.** Refusing to choose [left no way to catch up](split-after-a-theft-refuses-every-catch-up.md). Merging the two sides needs the catalogue at which they parted, which the folder may lack.
+**Fix.** `--keep swarm` refuses to guess. It says that a folder which has signed one side can join the two, and otherwise prints `--keep STAMP` for each side. With `--dry-run`, that shows what the other side would lose. A side that lacks a theft cannot be named.
 
-**Test.** `TestABackupFromBeforeATheftCatchesUpWithASplitSwarm`.
+The sides are not merged in such a folder, because that needs the catalogue at which they parted. Without it, a ban that only one side has may have been made there, or lifted on the other.
+
+**Cost.** With no newer folder, the operator still has to make one side's changes again.
+
+**Test.** `TestABackupFromBeforeATheftCatchesUpWithASplitSwarm` and `TestASideThatLacksATheftCannotBeNamed`.

@@ -8,8 +8,8 @@
 
 **Cause.** A folder that lacks a theft may use only `--keep swarm`, which refused to choose between two sides that declare the same thefts.
 
-**Fix.** In such a folder, `--keep swarm` keeps the higher version, and prints what the other side loses. Any other folder still refuses.
+**Fix.** The operator can name a side, with `--keep STAMP`. At first `--keep swarm` kept the higher version, which [was a guess](split-after-a-theft-loses-one-side.md).
 
-**Cost.** [The choice is a guess](split-after-a-theft-loses-one-side.md). That is the lesser fault, since the only way past the refusal gave up the changes of both sides.
+**Cost.** The other side's changes must be made again. The command prints them.
 
 **Test.** `TestABackupFromBeforeATheftCatchesUpWithASplitSwarm`, and the script `split-after-a-theft-refuses-every-catch-up`.

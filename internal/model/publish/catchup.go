@@ -13,7 +13,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A Side says whose changes CatchUp keeps.
+// A Side says whose changes CatchUp keeps. It is one of the constants below, or the stamp of one side of a split swarm, for which it
+// does what Swarms does.
 type Side string
 
 // These are the sides that CatchUp can keep.
@@ -49,6 +50,13 @@ type CaughtUp struct {
 // catalogue that descends from both, and has the changes that keep selects. That needs the root key if
 // both sides have a new charter, or if the folder lacks the newest signing key.
 func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
+	var named catalog.Stamp
+	if !slices.Contains([]Side{Unchosen, Both, Mine, Swarms}, keep) {
+		if named.UnmarshalText([]byte(keep)) != nil {
+			return done, errors.New("--keep takes both, mine or swarm, or a side of a split swarm as catch-up has printed it")
+		}
+		keep = Swarms
+	}
 	copies := f.copiesAndSpare()
 	err := f.commit(catalog.CheckRewritable, func(d *draft) error {
 		ahead := aheadOf(d.parent, copies)
@@ -68,7 +76,7 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		d.everConfirmed = everConfirmed(copies, d.parent)
 		d.milestones.Agreed = ahead[len(ahead)-1].Version
 		if keep == Swarms {
-			if err := putSwarmsFirst(d.parent, ahead); err != nil {
+			if err := putSwarmsFirst(d.parent, ahead, named); err != nil {
 				return err
 			}
 		}
@@ -103,6 +111,8 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		switch {
 		case dryRun:
 			return errUnchanged
+		case d.undecided != nil:
+			return d.undecided
 		case merelyBehind:
 			return d.adopt(ahead[0])
 		}

@@ -45,6 +45,8 @@ type draft struct {
 	everConfirmed uint64
 	// conflicts is as in CaughtUp.
 	conflicts []string
+	// undecided asks the operator about the conflicts that CatchUp cannot settle. Only a dry run goes on without the answers.
+	undecided error
 	// newSigner is the key that the draft's charter appoints, if that is not the parent's.
 	newSigner catalog.Signer
 	// before holds the writes that the catalogue depends on. They are made once it has been signed,

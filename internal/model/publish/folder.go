@@ -60,6 +60,8 @@ type Folder struct {
 	check func() error
 	// warn reports what the operator should know of a change that has succeeded. See WithWarnings.
 	warn func(error)
+	// releaseStands holds what WithReleases was given.
+	releaseStands map[string]bool
 }
 
 func folderAt(dir string) *Folder {

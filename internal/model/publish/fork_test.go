@@ -2,12 +2,12 @@ package publish
 
 import (
 	"errors"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -95,7 +95,7 @@ func TestAConfirmedReleaseStandsAgainstWhatAStaleFolderHasStaged(t *testing.T) {
 			tracker = Copy{Envelope: must(server.Envelope()), ConfirmedUpTo: must(server.Catalog()).Version}
 		}
 		next := stageTiny(t, stale, "m", 3)
-		wantConflict(t, must(server.CatchUp(Unchosen, false)), "stays released")
+		wantConflict(t, catchUpWhenAsked(t, server, true), "stays released")
 		wantVersions(t, server, released, next)
 	}
 }
@@ -127,15 +127,20 @@ func TestARestoredFolderTakesBackAReleaseThatOnlyItsOwnTrackerHasConfirmed(t *te
 	if got := c.RetiredBy(rival, atFork(restored, c, rival)); !slices.Contains(got, faulty.ModelID()) {
 		t.Errorf("the suspended versions are %v", got)
 	}
-	done := must(hearing(restored, swarm).CatchUp(Unchosen, false))
-	var err error
-	if versionOf(must(restored.Catalog()), "m") == faulty {
-		wantConflict(t, done, "stays released")
-		err = errors.New("the version that the swarm gave up stays released")
-	} else {
-		wantVersions(t, restored, first, mended)
+	wantConflict(t, catchUpWhenAsked(t, hearing(restored, swarm), false), "taken back")
+	wantVersions(t, restored, first, mended)
+}
+
+// catchUpWhenAsked checks that f changes nothing until it is told whether the release of m stands, and then tells it.
+func catchUpWhenAsked(t *testing.T, f *Folder, stands bool) CaughtUp {
+	t.Helper()
+	const question = "`kestrel catch-up --keep-release m` or `kestrel catch-up --undo-release m`"
+	before := contents(f.dir)
+	wantConflict(t, must(f.CatchUp(Unchosen, true)), question)
+	if _, err := f.CatchUp(Unchosen, false); err == nil || !strings.Contains(err.Error(), question) || !maps.Equal(contents(f.dir), before) {
+		t.Errorf("with no answer, catching up changes the folder, or gives %v", err)
 	}
-	knownbug.Shows(t, "catch-up-keeps-a-self-confirmed-release", err, "stays released")
+	return must(f.WithReleases(map[string]bool{"m": stands}).CatchUp(Unchosen, false))
 }
 
 func wantConflict(t *testing.T, done CaughtUp, outcome string) {

@@ -9,20 +9,33 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 )
 
-// putSwarmsFirst sorts the copies so that the swarm's comes first, or fails if that would be a guess. One that lacks a theft is not
-// the swarm's, however high a move has taken its version. A folder that lacks a theft can catch up in no other way, so there the
-// highest version settles a tie.
-func putSwarmsFirst(ours catalog.Catalog, copies []verifiedCopy) error {
+// putSwarmsFirst sorts the copies so that the swarm's comes first. One that lacks a theft is not the swarm's, however high a move has
+// taken its version. If that leaves several, the operator must have named one.
+func putSwarmsFirst(ours catalog.Catalog, copies []verifiedCopy, named catalog.Stamp) error {
 	slices.SortStableFunc(copies, func(a, b verifiedCopy) int { return cmp.Compare(len(b.Thefts), len(a.Thefts)) })
 	first := copies[0]
+	sides := []catalog.Stamp{first.Stamp()}
 	for _, other := range withoutRetired(ours, copies) {
-		isStale := other.LacksTheftOf(first.Charter) && !first.LacksTheftOf(other.Charter)
-		mustGuess := ours.LacksTheftOf(first.Charter) && !other.ListsTheft(first.Key)
-		if other.Stamp() != first.Stamp() && !isStale && !mustGuess {
-			return fmt.Errorf("the swarm has split, and nothing shows whether version %d or version %d is the side to keep. "+
-				"Run `kestrel catch-up` without --keep, here or in a folder that has signed one of the two", first.Version, other.Version)
+		if isStale := other.LacksTheftOf(first.Charter) && !first.LacksTheftOf(other.Charter); !isStale {
+			sides = union(sides, other.Stamp())
+		}
+		if other.ListsTheft(first.Key) {
+			sides = without(sides, first.Stamp())
 		}
 	}
+	if len(sides) == 1 {
+		named = cmp.Or(named, sides[0])
+	}
+	if !slices.Contains(sides, named) {
+		var commands []string
+		for _, side := range sides {
+			commands = append(commands, fmt.Sprintf("`kestrel catch-up --keep %v`", side))
+		}
+		return fmt.Errorf("nothing shows which side of the swarm to keep. To join the sides of a split, run `kestrel catch-up` without --keep, here or in a folder that has signed one of them. "+
+			"If that cannot be done, keep one with %s; --dry-run shows which changes you must then make again", strings.Join(commands, " or "))
+	}
+	i := slices.IndexFunc(copies, func(c verifiedCopy) bool { return c.Stamp() == named })
+	copies[0], copies[i] = copies[i], copies[0]
 	return nil
 }
 

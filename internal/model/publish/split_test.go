@@ -2,6 +2,7 @@ package publish
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -41,15 +42,30 @@ func TestABackupFromBeforeATheftCatchesUpWithASplitSwarm(t *testing.T) {
 	check(t, swarm.RotateStolenKey())
 	rolledBack := backUp(t, swarm)
 	check(t, swarm.Ban(nil, networks("10.0.0.0/8")), swarm.Ban(nil, networks("12.0.0.0/8")), rolledBack.Ban(nil, networks("11.0.0.0/8")))
-	done, err := hearing(f, rolledBack, swarm).CatchUp(Swarms, false)
-	check(t, err)
-	wantConflict(t, done, "- ban of 11.0.0.0/8")
-	c := must(f.Catalog())
-	if !c.Follows(must(swarm.Catalog())) || !c.Follows(must(rolledBack.Catalog())) || len(c.BannedNetworks) < 2 {
-		t.Errorf("some nodes would refuse the result, or it lacks the longer side's bans: %q", facts(c))
+	_, refusal := hearing(f, rolledBack, swarm).CatchUp(Swarms, false)
+	for kept, lost := range map[*Folder]string{swarm: "- ban of 11.0.0.0/8", rolledBack: "- ban of 12.0.0.0/8"} {
+		side := must(kept.Catalog())
+		if refusal == nil || !strings.Contains(refusal.Error(), "`kestrel catch-up --keep "+side.Stamp().String()+"`") {
+			t.Fatalf("with no side named, catching up gives %v", refusal)
+		}
+		restored := hearing(backUp(t, f), rolledBack, swarm)
+		for _, dryRun := range []bool{true, false} {
+			wantConflict(t, must(restored.CatchUp(Side(side.Stamp().String()), dryRun)), lost)
+		}
+		c := must(restored.Catalog())
+		if !c.Follows(must(swarm.Catalog())) || !c.Follows(must(rolledBack.Catalog())) || !slices.Equal(c.BannedNetworks, side.BannedNetworks) {
+			t.Errorf("some nodes would refuse the result, or it lacks the named side's bans: %q", facts(c))
+		}
+		check(t, restored.Ban(nil, networks("10.0.0.0/8", "11.0.0.0/8", "12.0.0.0/8")))
 	}
-	if len(c.BannedNetworks) < 3 {
-		err = errors.New("the shorter side's ban is lifted")
+}
+
+func TestASideThatLacksATheftCannotBeNamed(t *testing.T) {
+	swarm := newFolder(t)
+	f, thief := backUp(t, swarm), backUp(t, swarm)
+	check(t, swarm.RotateStolenKey())
+	move(t, thief, 2)
+	if _, err := hearing(f, thief, swarm).CatchUp(Side(must(thief.Catalog()).Stamp().String()), false); err == nil {
+		t.Error("the stolen key's side is kept")
 	}
-	knownbug.Shows(t, "split-after-a-theft-loses-one-side", err, "ban is lifted")
 }

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -80,22 +81,38 @@ func (d *draft) cancel(name string) {
 	d.unstage(name)
 }
 
+// WithReleases returns a Folder for the same swarm that knows, by a model's name, whether a disputed release is to stand. See settleDropped.
+func (f *Folder) WithReleases(stands map[string]bool) *Folder {
+	with := *f
+	with.releaseStands = stands
+	return &with
+}
+
 // settleDropped decides about each version that ours has released, and that theirs has given up by staging another in its place. The
-// release is cancelled if it was made in a copy that no tracker has confirmed. It returns the retired versions of theirs after that.
+// release is cancelled if it was made in a copy that no tracker has confirmed. Otherwise either side may be the stale one, so the
+// operator must say. It returns the retired versions of theirs after that.
 func (d *draft) settleDropped(base, ours, theirs catalog.Catalog) []catalog.RetiredVersion {
 	retired := slices.Clone(theirs.Retired)
+	neverConfirmed := d.unconfirmed && d.everConfirmed <= base.Version
 	for _, m := range ours.Models {
 		was, _ := base.Named(m.Name)
 		if now, _ := theirs.Named(m.Name); now.Manifest != was.Manifest || !theirs.HasDropped(m, base) {
 			continue
 		}
-		outcome := "It stays released. If it is faulty, release or publish another version."
-		if neverConfirmed := d.unconfirmed && d.everConfirmed <= base.Version; neverConfirmed || theirs.Withdraws(m.Manifest) {
-			outcome = "The release is taken back. To make it again, publish that version's file."
+		dispute := fmt.Sprintf("%s@%.12s has been released, but the other side gave it up while it was staged", m.Name, m.Manifest)
+		cancelled := theirs.Withdraws(m.Manifest)
+		switch stands, chosen := d.folder.releaseStands[m.Name]; {
+		case stands && !cancelled:
+			d.conflicts = append(d.conflicts, dispute+". It stays released.")
+		case chosen, cancelled, neverConfirmed:
+			d.conflicts = append(d.conflicts, dispute+". The release is taken back. To make it again, publish that version's file.")
 			retired = slices.DeleteFunc(retired, func(r catalog.RetiredVersion) bool { return r.Manifest == m.Manifest })
 			retired = append(retired, catalog.RetiredVersion{Name: m.Name, Manifest: m.Manifest, WithdrawnIn: theirs.Version})
+		default:
+			question := fmt.Errorf("%s; say whether the release stands, with `kestrel catch-up --keep-release %s` or `kestrel catch-up --undo-release %[2]s`", dispute, m.Name)
+			d.conflicts = append(d.conflicts, question.Error()+".")
+			d.undecided = errors.Join(d.undecided, question)
 		}
-		d.conflicts = append(d.conflicts, fmt.Sprintf("This folder has released %s@%.12s, which the other side gave up while it was staged. %s", m.Name, m.Manifest, outcome))
 	}
 	return retired
 }
