@@ -1,13 +1,17 @@
-# `rotate-key` on a moved server retires a key that the folder never had
+# `rotate-key` on a moved server retired a key that the folder never had
 
-**Open.**
+**Fixed.**
 
 **Found by** reading, in an outside test of rivals, rotations and thefts.
 
-**How it shows.** After the backup comes a plain `rotate-key`. The server is moved from that backup, is confirmed by stale donors, and has its key rotated. It then only reports the swarm's catalogue, and heeds none of its changes until `catch-up --keep both`.
+**How it showed.** After the backup came a plain `rotate-key`. The server was moved from that backup, was confirmed by stale donors, and had its key rotated. It then only reported the swarm's catalogue, and heeded none of its changes until `catch-up --keep both`.
 
-**Cause.** Where there is [no theft](rotation-retires-a-newer-key.md), `Retires` compares only epochs.
+**Cause.** Where there was [no theft](rotation-retires-a-newer-key.md), `Retires` compared only epochs.
 
-**What was tried.** Nothing. The best design is for a charter to name the keys that it retires, as it does those that were stolen. That needs a new signed field.
+**Fix.** A charter names the keys that it retires, which are those of its catalogue's ancestors. Up to the last epoch whose key the folder cannot show, it retires every key, as before. The list only grows, so no retired key returns.
 
-**Test.** `TestARotationDoesNotRetireAKeyThatTheFolderNeverHad`.
+Retirement decides only whether a refused catalogue is heeded, and never which one a node takes, so earlier builds agree on that. To refuse a rotation that no tracker has confirmed would not help, since one had confirmed this folder.
+
+**Cost.** A charter has two more fields. A key that the folder never had outlives a plain rotation, and what it signs stops the operator's commands until `catch-up` or `rotate-key --stolen`. A tracker of 82c33128 still goes by epochs.
+
+**Test.** `TestARotationDoesNotRetireAKeyThatTheFolderNeverHad` and `TestAKeyIsRetiredAlthoughTheHistoryThatShowedItIsLost`.

@@ -10,6 +10,6 @@
 
 **Fix.** No epoch retires [a charter that declares a theft which ours lacks](../a-stolen-key-is-judged-by-name.md).
 
-**Cost.** None is known. [The case with no theft](rotation-retires-a-newer-key-with-no-theft.md) is open.
+**Cost.** None is known. [The case with no theft](rotation-retires-a-newer-key-with-no-theft.md) needed another fix.
 
 **Test.** `TestARotationDoesNotRetireACharterThatDeclaresAnUnknownTheft`, and the script `rotation-retires-a-newer-key`.

@@ -36,6 +36,10 @@ type Charter struct {
 	Thefts []Theft `json:"thefts,omitzero"`
 	// RetiredBefore says that the signing keys of the epochs before it have been retired. See Retires.
 	RetiredBefore uint64 `json:"retired_before,omitzero"`
+	// RetiredKeys, unless it is empty, narrows RetiredBefore to these keys in the epochs from RetiredKeysFrom on. A restored folder
+	// counts its epochs again, so another key of those epochs may be one that the operator has appointed since the backup.
+	RetiredKeys     []Key  `json:"retired_keys,omitempty"`
+	RetiredKeysFrom uint64 `json:"retired_keys_from,omitzero"`
 	// Settled says that whatever was signed in the epochs before it may be undone. Only earlier
 	// versions of Kestrel raise it.
 	Settled uint64 `json:"settled,omitzero"`
@@ -48,7 +52,27 @@ type Charter struct {
 // A restored folder counts its epochs again, so thefts come before epochs. A charter that declares a theft which c lacks is not
 // one that c has replaced.
 func (c Charter) Retires(other Charter) bool {
-	return other.Epoch < c.RetiredBefore && !c.LacksTheftOf(other)
+	named := other.Epoch < c.RetiredBefore && slices.Contains(c.RetiredKeys, other.Key)
+	return (named || other.Epoch < c.retiresAllBefore()) && !c.LacksTheftOf(other)
+}
+
+// retiresAllBefore returns the epoch before which c retires every key, whether or not it names that.
+func (c Charter) retiresAllBefore() uint64 {
+	if len(c.RetiredKeys) == 0 {
+		return c.RetiredBefore
+	}
+	return c.RetiredKeysFrom
+}
+
+// WithRetirementsOf returns a charter like c that also retires whichever keys another does.
+func (c Charter) WithRetirementsOf(other Charter) Charter {
+	allBefore := max(c.retiresAllBefore(), other.retiresAllBefore())
+	c.RetiredBefore = max(c.RetiredBefore, other.RetiredBefore)
+	if keys := slices.Concat(c.RetiredKeys, beyond(other.RetiredKeys, c.RetiredKeys)); len(keys) > 0 {
+		c.RetiredKeys = keys
+		c.RetiredKeysFrom = allBefore
+	}
+	return c
 }
 
 // ListsTheft reports whether c declares a signing key stolen.

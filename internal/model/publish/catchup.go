@@ -336,12 +336,12 @@ func (d *draft) sealJoinedCharter(copies []verifiedCopy, keep Side) error {
 	sides := append(slices.Clone(copies), verifiedCopy{Catalog: d.parent})
 	// The key stays only if it has not been retired, and every other key has.
 	mayBeRetired := slices.ContainsFunc(sides, func(side verifiedCopy) bool {
-		return (side.Epoch < charter.RetiredBefore) == (side.Key == charter.Key)
+		return charter.Retires(side.Charter) == (side.Key == charter.Key)
 	})
 	if noSigner != nil || mayBeRetired || charter.ListsTheft(charter.Key) {
 		charter.Epoch++
 		if keep == Mine {
-			charter.RetiredBefore = charter.Epoch
+			charter = d.retiringEarlierKeys(charter, copies...)
 		}
 		return d.recharterWithNewKey(charter)
 	}
@@ -358,9 +358,8 @@ func (d *draft) sealJoinedCharter(copies []verifiedCopy, keep Side) error {
 // mergeCharters returns what ours and theirs have each made of base, with the later of their epochs. If
 // both have appointed a key, it has ours. It keeps every theft.
 func mergeCharters(base, ours, theirs catalog.Charter) catalog.Charter {
-	c := ours
+	c := ours.WithRetirementsOf(theirs)
 	c.Epoch = max(ours.Epoch, theirs.Epoch)
-	c.RetiredBefore = max(ours.RetiredBefore, theirs.RetiredBefore)
 	c.Settled = max(ours.Settled, theirs.Settled)
 	for _, theft := range theirs.Thefts {
 		if !c.ListsTheft(theft.Key) {

@@ -95,7 +95,7 @@ func (f *Folder) RotateKey() error {
 		charter := d.Charter
 		charter.Epoch++
 		if d.confirmed {
-			charter.RetiredBefore = charter.Epoch
+			charter = d.retiringEarlierKeys(charter)
 		}
 		if !d.HasPublicInvite() {
 			// A restored folder may lack the operator's invite. If its ticket is damaged, the key is replaced all the same.
@@ -103,6 +103,22 @@ func (f *Folder) RotateKey() error {
 		}
 		return d.recharterWithNewKey(charter)
 	})
+}
+
+// retiringEarlierKeys returns a charter like the one given, which retires the keys of the draft's ancestors. Where neither the history
+// nor the copies show an ancestor's key, it retires every key up to that epoch.
+func (d *draft) retiringEarlierKeys(charter catalog.Charter, copies ...verifiedCopy) catalog.Charter {
+	retiring := catalog.Charter{RetiredBefore: charter.Epoch, RetiredKeysFrom: d.Lineage()[0].Version / catalog.EpochVersions}
+	for _, stamp := range slices.Concat(d.Ancestors, d.MoreAncestors) {
+		if i := slices.IndexFunc(copies, func(c verifiedCopy) bool { return c.Stamp() == stamp }); i >= 0 {
+			retiring.RetiredKeys = union(retiring.RetiredKeys, copies[i].Key)
+		} else if ancestor, found := d.folder.earlier(d.parent, stamp); found {
+			retiring.RetiredKeys = union(retiring.RetiredKeys, ancestor.Key)
+		} else {
+			retiring.RetiredKeysFrom = max(retiring.RetiredKeysFrom, stamp.Version/catalog.EpochVersions+1)
+		}
+	}
+	return charter.WithRetirementsOf(retiring)
 }
 
 // RotateStolenKey is like RotateKey, but its catalogue overrules everything that any earlier key has

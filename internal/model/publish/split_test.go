@@ -2,11 +2,10 @@ package publish
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
 func TestKeepingTheSwarmsSideLiftsNoBanOfASplitSwarm(t *testing.T) {
@@ -24,16 +23,36 @@ func TestKeepingTheSwarmsSideLiftsNoBanOfASplitSwarm(t *testing.T) {
 }
 
 func TestARotationDoesNotRetireAKeyThatTheFolderNeverHad(t *testing.T) {
-	swarm := newFolder(t)
-	f := backUp(t, swarm)
-	check(t, swarm.RotateKey())
-	move(t, f, 1)
-	check(t, inTouch(f).RotateKey())
-	var err error
-	if must(f.Catalog()).Retires(must(swarm.Catalog()).Charter) {
-		err = errors.New("the swarm's key is retired")
+	for moves, keep := range map[int]Side{1: Unchosen, 3: Mine} {
+		swarm := newFolder(t)
+		f, old := backUp(t, swarm), must(swarm.Catalog())
+		check(t, swarm.RotateKey(), swarm.Ban(nil, networks("10.0.0.0/8")))
+		move(t, f, moves)
+		check(t, inTouch(f).RotateKey())
+		if c := must(f.Catalog()); c.Retires(must(swarm.Catalog()).Charter) || !c.Retires(old.Charter) {
+			t.Fatal("the swarm's key is retired, or the folder's former one is not")
+		}
+		f = hearing(f, swarm)
+		if err := f.CheckCurrent(); !errors.Is(err, ErrBehind) {
+			t.Errorf("a change gives %v", err)
+		}
+		must(f.CatchUp(keep, false))
+		c := must(f.Catalog())
+		if dismissed := keep == Mine; c.Retires(must(swarm.Catalog()).Charter) != dismissed || (len(c.BannedNetworks) == 0) != dismissed || !c.Retires(old.Charter) {
+			t.Errorf("keeping %q gives the charter %+v, and %q", keep, c.Charter, facts(c))
+		}
 	}
-	knownbug.Shows(t, "rotation-retires-a-newer-key-with-no-theft", err, "key is retired")
+}
+
+func TestAKeyIsRetiredAlthoughTheHistoryThatShowedItIsLost(t *testing.T) {
+	f := newFolder(t)
+	first := must(f.Catalog()).Charter
+	check(t, inTouch(f).RotateKey())
+	second := must(f.Catalog()).Charter
+	check(t, f.RotateKey(), os.RemoveAll(f.path(historyDir)), inTouch(f).RotateKey())
+	if c := must(f.Catalog()); !c.Retires(first) || !c.Retires(second) {
+		t.Errorf("the charter is %+v", c.Charter)
+	}
 }
 
 func TestABackupFromBeforeATheftCatchesUpWithASplitSwarm(t *testing.T) {
