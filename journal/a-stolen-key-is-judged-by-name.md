@@ -28,4 +28,4 @@ Neither of these was built.
 
 ## What it leaves
 
-A node that has heard only of the move still trusts the stolen key. With no theft to go by, [a rotation can retire a newer key](bugs/rotation-retires-a-newer-key-with-no-theft.md), and [`--keep swarm` refuses to choose between two sides](bugs/keep-swarm-keeps-an-abandoned-move.md).
+A node that has heard only of the move still trusts the stolen key. One of 82c33128 goes on trusting it [until the theft is declared again](bugs/joined-move-does-not-quite-end-a-stolen-key.md). With no theft to go by, [the operator must name a side](bugs/split-after-a-theft-loses-one-side.md) of a split swarm.

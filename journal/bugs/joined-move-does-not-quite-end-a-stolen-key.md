@@ -1,13 +1,17 @@
-# Catching up after a move from before a theft does not end the stolen key on nodes of 82c33128
+# After a move from before a theft, nothing said that the stolen key still worked on nodes of 82c33128
 
-**Open.**
+**Fixed.**
 
 **Found by** a test that was written beside a related fix.
 
-**How it shows.** A server is moved from a backup of before a theft, and catches up. The thief signs on top of the move. The server notes no rival, though no theft has a later epoch than the thief's. By reading, a node of 82c33128 that took the thief's catalogue therefore keeps it. Another `rotate-key --stolen` after `catch-up` ends the key on every build.
+**How it showed.** A server was moved from a backup of before a theft, and caught up. The thief signed on top of the move. A donor of 82c33128 kept that catalogue, while `catch-up` succeeded and `/healthz` did not mention it.
 
-**Cause.** This build overrules the thief by the key's name, and earlier builds go only by epochs.
+**Cause.** This build overrules the thief by the key's name, and so took the thief's catalogue for a merely old one. Earlier builds go only by epochs.
 
-**What was tried.** The rule was [narrowed to joins](earlier-build-keeps-a-thiefs-model-unreported.md). Without it, [the thief stops the operator's commands](move-from-an-old-backup-revives-a-stolen-key.md) on every build.
+**Fix.** Until the theft is declared again, `catch-up` names `rotate-key --stolen`, and fails if a node of an earlier build is online. A node that is offered such a catalogue keeps it as a rival which is not in force, so `/healthz` names that command too, and nothing is stopped.
 
-**Test.** `TestAThiefWhomEarlierBuildsStillFollowAfterAJoinedMoveIsReported`.
+`catch-up` does not declare the theft by itself. Earlier builds can overrule only whole epochs, so that would also [undo any change under the swarm's good key](../a-stolen-key-is-judged-by-name.md) that the join had not heard of. The operator must first wait for the volunteers.
+
+**Cost.** Those nodes still need that one command. A thief can keep `/healthz` at 503 until it has been run.
+
+**Test.** `TestAThiefWhomEarlierBuildsStillFollowAfterAJoinedMoveIsReported`, `TestAFolderKnowsOfARevivedKeyUntilTheTheftIsDeclaredAgain`, and the script of this name, which has a real donor of 82c33128.

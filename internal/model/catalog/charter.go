@@ -109,9 +109,27 @@ func (c Charter) Disowns(h manifest.Hash, listedBy Key, listedIn uint64) bool {
 // overrules reports whether old may be undone, because a theft has been declared since, c says so, or c has joined the move that
 // appointed old's stolen key again.
 func (c Catalog) overrules(old Catalog) bool {
-	since := func(theft Theft) bool { return old.Epoch < theft.Epoch }
-	joined := old.Epoch < c.Epoch && c.ListsTheft(old.Key) && c.Fork(old).Version/EpochVersions >= old.Epoch
-	return old.Epoch < c.Settled || slices.ContainsFunc(c.Thefts, since) || joined
+	return c.overrulesEpoch(old.Epoch) || c.hasJoinedRevivalOf(old)
+}
+
+func (c Charter) overrulesEpoch(epoch uint64) bool {
+	return epoch < c.Settled || slices.ContainsFunc(c.Thefts, func(theft Theft) bool { return epoch < theft.Epoch })
+}
+
+// StolenKeyIsRevivedIn reports whether another charter appoints a key that c lists as stolen, for an epoch that c does not overrule. Nodes of
+// 82c33128 go by epochs alone, so they keep whatever the thief signs under that charter.
+func (c Charter) StolenKeyIsRevivedIn(other Charter) bool {
+	return c.ListsTheft(other.Key) && !c.overrulesEpoch(other.Epoch)
+}
+
+// hasJoinedRevivalOf reports whether c has joined the move that revived old's stolen key.
+func (c Catalog) hasJoinedRevivalOf(old Catalog) bool {
+	return old.Epoch < c.Epoch && c.StolenKeyIsRevivedIn(old.Charter) && c.Fork(old).Version/EpochVersions >= old.Epoch
+}
+
+// OverrulesByNameAlone reports whether c follows old only because it names old's key as stolen.
+func (c Catalog) OverrulesByNameAlone(old Catalog) bool {
+	return c.hasJoinedRevivalOf(old) && !c.DescendsFrom(old.Stamp())
 }
 
 // SetCharter signs a new charter with the root key, and puts it in the catalogue. It also sets the

@@ -98,7 +98,7 @@ func (l *Store) Offer(envelope []byte, manifests ...*manifest.Manifest) (changed
 	if err != nil {
 		return false, err
 	}
-	if c.Conflicts(old.catalog) {
+	if isRival(c, old.catalog) {
 		return false, l.noteRival(c, envelope)
 	}
 	// Ignore a catalogue whose charter is older than the invite. Its signing key may have been

@@ -23,6 +23,9 @@ type rival struct {
 	file string
 }
 
+// isRival reports whether c conflicts with own, or is a thief's that nodes of 82c33128 keep in place of own. The latter is only reported.
+func isRival(c, own catalog.Catalog) bool { return c.Conflicts(own) || own.OverrulesByNameAlone(c) }
+
 func rivalFiles() []string {
 	files := []string{"rival.json"}
 	for len(files) < maxRivals {
@@ -68,15 +71,14 @@ func (l *Store) Rival() []byte {
 
 // RivalIsRetired reports whether there is a Rival, and the current catalogue has retired its key, and that of any other.
 func (l *Store) RivalIsRetired() bool {
-	rivals := *l.rivals.Load()
-	return len(rivals) > 0 && !slices.ContainsFunc(rivals, func(r rival) bool { return !l.Catalog().Retires(r.catalog.Charter) })
+	return l.Rival() != nil && len(l.RivalsInForce()) == 0
 }
 
 // RivalsInForce returns the catalogues that conflict with the current one, unless that has retired their keys, or declared them stolen.
 func (l *Store) RivalsInForce() (inForce []catalog.Catalog) {
 	own := l.Catalog()
 	for _, r := range *l.rivals.Load() {
-		if !own.Retires(r.catalog.Charter) {
+		if !own.Retires(r.catalog.Charter) && !own.OverrulesByNameAlone(r.catalog) {
 			inForce = append(inForce, r.catalog)
 		}
 	}
@@ -106,7 +108,7 @@ func (l *Store) loadRivals(own catalog.Catalog) {
 	var rivals []rival
 	for _, file := range rivalFiles() {
 		envelope := l.folder.read(file)
-		if c, err := catalog.Verify(envelope, l.invite.Root); err == nil && c.Conflicts(own) {
+		if c, err := catalog.Verify(envelope, l.invite.Root); err == nil && isRival(c, own) {
 			rivals = append(rivals, rival{c, envelope, file})
 		}
 	}
@@ -133,7 +135,7 @@ func (l *Store) noteRival(c catalog.Catalog, envelope []byte) error {
 
 // rivalsBeside returns the rivals whose changes c does not include.
 func (l *Store) rivalsBeside(c catalog.Catalog) []rival {
-	return slices.DeleteFunc(slices.Clone(*l.rivals.Load()), func(r rival) bool { return c.Follows(r.catalog) })
+	return slices.DeleteFunc(slices.Clone(*l.rivals.Load()), func(r rival) bool { return c.Follows(r.catalog) && !isRival(r.catalog, c) })
 }
 
 func usesFile(rivals []rival, file string) bool {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -151,9 +150,25 @@ func TestAThiefWhomEarlierBuildsStillFollowAfterAJoinedMoveIsReported(t *testing
 	f, thief := joinedMove(t)
 	server := follow(t, f)
 	must(server.Offer(must(thief.Envelope())))
-	var err error
 	if must(f.Catalog()).LatestTheft() <= must(thief.Catalog()).Epoch && server.Rival() == nil {
-		err = errors.New("no epoch overrules the thief, and the server notes no rival")
+		t.Fatal("no epoch overrules the thief, and the server notes no rival")
 	}
-	knownbug.Shows(t, "joined-move-does-not-quite-end-a-stolen-key", err, "notes no rival")
+	check(t, hearing(f, thief).Ban(nil, networks("10.0.0.0/8")))
+	if must(server.Offer(must(f.Envelope()))); !server.RivalIsRetired() || len(server.RivalsInForce()) > 0 {
+		t.Error("after a change the thief is forgotten, or is heeded")
+	}
+	check(t, hearing(f, thief).RotateStolenKey())
+	if must(server.Offer(must(f.Envelope()))); server.Rival() != nil {
+		t.Error("the thief is still reported after another declaration")
+	}
+}
+
+func TestAFolderKnowsOfARevivedKeyUntilTheTheftIsDeclaredAgain(t *testing.T) {
+	f, _ := joinedMove(t)
+	if !f.HasRevivedStolenKey() {
+		t.Error("the key passes for ended")
+	}
+	if check(t, f.RotateStolenKey()); f.HasRevivedStolenKey() {
+		t.Error("another declaration does not end it")
+	}
 }
