@@ -82,6 +82,13 @@ func newBreaker(tokens []string) *breaker {
 	return b
 }
 
+// expectBars makes atEdges break the plain word of a token such as <|word|> too. Only a template that supplies the bars needs that.
+func (b *breaker) expectBars() {
+	for token := range b.tokens {
+		b.middles[strings.Trim(token, "<|｜/>")] = true
+	}
+}
+
 // folded returns the same text for all that a change of case can turn into each other.
 func folded(text string) string {
 	isCasedBeyondASCII := func(r rune) bool { return r >= utf8.RuneSelf && (unicode.IsLower(r) || unicode.IsUpper(r)) }

@@ -20,7 +20,7 @@ func withTagTokens(t *testing.T, name string) (_ *Template, feed func(Turn, stri
 		special = append(special, Token{ID: id + 1, Text: tag, Special: true})
 		patterns = append(patterns, regexp.QuoteMeta(tag))
 	}
-	template, err := Compile(llamatest.Template(t, name), "", "", special)
+	template, err := Compile(llamatest.Template(t, name), nil, special)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -83,6 +83,8 @@ type Parser struct {
 	nonEmpty section
 	// brokeInLaterCall means that the call that cannot be read comes after a whole one.
 	brokeInLaterCall bool
+	// cutInDoubt means that the reply was cut short after a call, within what may be a quotation of it.
+	cutInDoubt bool
 	// reasonsAgain means that the model has opened reasoning after it, or its prompt, had closed it.
 	reasonsAgain bool
 	// mayBeWrapped means that the reply's reasoning has ended, so the opening tag of the dialect's wrapper may come.
@@ -154,6 +156,8 @@ func (p *Parser) HeldTag() string {
 		return unmarked(p.dialect.think.end)
 	case p.section == inCalls && p.interrupted != inReasoning && p.dialect.hasOwnCallTags():
 		return unmarked(p.openingOfCalls())
+	case p.isWrapped && strings.HasPrefix(p.pending, p.dialect.wrapper.end):
+		return unmarked(p.dialect.wrapper.end)
 	}
 	return ""
 }
@@ -188,6 +192,9 @@ func (p *Parser) Err() error {
 
 // BrokeInLaterCall reports whether the parser's error is in a call that follows a whole one.
 func (p *Parser) BrokeInLaterCall() bool { return p.brokeInLaterCall }
+
+// CutInDoubt reports whether Finish has made a call that the rest of the reply might have shown to be quoted.
+func (p *Parser) CutInDoubt() bool { return p.cutInDoubt }
 
 // Feed takes the next token, and returns the pieces of the reply that later tokens can no longer change.
 func (p *Parser) Feed(token Token) []engine.Piece {
@@ -330,14 +337,24 @@ func (p *Parser) isMarkup(m mark, before, after string) (isMarkup, isSettled boo
 	case m.text == d.wrapper.end:
 		next := trimLeft(after)
 		opening := d.call.opening()
-		return next == "" || strings.HasPrefix(next, opening), next == opening || !strings.HasPrefix(opening, next)
+		endsContent := next == "" || strings.HasPrefix(next, opening)
+		if endsContent || !hasToken(m.text) || p.mentionsEnd(d.wrapper, before) {
+			return endsContent, next == opening || !strings.HasPrefix(opening, next)
+		}
+		// Words may follow the answer, so the last such token closes it.
+		isLast := !strings.Contains(after, m.text)
+		return isLast, !isLast
 	case m.to == afterUnopenedReasoning:
-		// Models write the token itself when they explain it, so failing every such reply would fail every answer on the subject.
-		content := string(p.content) + before
-		isMention := (strings.HasSuffix(content, "`") && !strings.HasSuffix(content, "```")) || strings.Contains(content, unmarked(d.think.open))
-		return !isMention, true
+		return !p.mentionsEnd(d.think, before), true
 	}
 	return true, true
+}
+
+// mentionsEnd reports whether the closing tag of a pair is only mentioned, given the pending text before it. Models write the
+// token itself when they explain it.
+func (p *Parser) mentionsEnd(tags pair, before string) bool {
+	content := string(p.content) + before
+	return (strings.HasSuffix(content, "`") && !strings.HasSuffix(content, "```")) || strings.Contains(content, unmarked(tags.open))
 }
 
 func (p *Parser) enter(next section) {

@@ -22,7 +22,7 @@ const maxProbeWorkBytes = 64 << 20
 
 // CheckTemplate returns an error if a chat template cannot be read, or would keep the user's messages from the model.
 func CheckTemplate(source string) error {
-	t, err := Compile(source, "", "", nil)
+	t, err := Compile(source, nil, nil)
 	if err == nil && t.ignoresUser {
 		return errors.New("the model's chat template leaves out the user's message; use a file whose tokenizer.chat_template is the model's whole Jinja template")
 	}

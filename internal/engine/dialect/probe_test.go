@@ -57,7 +57,7 @@ func TestTurningReasoningOffNeverOpensIt(t *testing.T) {
 	if prompt := m.begin(t, engine.Request{Messages: hello, Effort: engine.EffortNone}).Prompt; !strings.HasSuffix(prompt, "</think:v>") {
 		t.Errorf("got %q", prompt)
 	}
-	template, _ := Compile(m.template, "", "", m.vocabulary)
+	template, _ := Compile(m.template, nil, m.vocabulary)
 	if _, err := template.Begin(engine.Request{Messages: hello, Effort: engine.EffortHigh}); err == nil {
 		t.Error("reasoning in unknown markup was not refused")
 	}
@@ -96,7 +96,7 @@ func TestOnlyATemplateThatIgnoresTheUserIsRefusedAtLoad(t *testing.T) {
 const endlessTemplate = "{% set all = range(9999) %}{% for a in all %}{% for b in all %}{% for c in all %}{% endfor %}{% endfor %}{% endfor %}"
 
 func TestRenderingCanBeInterrupted(t *testing.T) {
-	template, _ := Compile(endlessTemplate, "", "", nil)
+	template, _ := Compile(endlessTemplate, nil, nil)
 	stop := errors.New("stop")
 	steps := 0
 	_, err := template.Until(nil, func() error {
@@ -156,7 +156,7 @@ func TestToolsAreRefusedIfTheTemplatesOwnCallCannotBeRead(t *testing.T) {
 		calling("<|start_header_id|>", "<function={{ c.function.name }}>{{ c.function.arguments }}</function>"),
 		calling("", "{% if c.id | length != 9 %}{{ raise_exception('id') }}{% endif %}[TOOL_CALLS]{{ c.function.name }}[CALL_ID]{{ c.id }}[ARGS]{{ c.function.arguments }}"),
 	} {
-		template, err := Compile(source, "", "", nil)
+		template, err := Compile(source, nil, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -174,15 +174,5 @@ func TestAToolsResultKeepsItsName(t *testing.T) {
 	}}).Prompt
 	if !strings.Contains(prompt, "write:Done") {
 		t.Errorf("got %q", prompt)
-	}
-}
-
-func TestATemplateThatNeedsATokenWhichItIsNotGivenIsRefused(t *testing.T) {
-	template, err := Compile("{{ unk_token }}{{ messages[0].content }}", "", "", nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if turn, err := template.Begin(engine.Request{Messages: hello}); err == nil {
-		t.Errorf("got %q", turn.Prompt)
 	}
 }

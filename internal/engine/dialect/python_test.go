@@ -38,7 +38,7 @@ func TestAnArgumentMayBeWrittenAsInPython(t *testing.T) {
 }
 
 func TestATemplatePrintsNestedValuesAsPythonDoes(t *testing.T) {
-	template, err := Compile(llamatest.Template(t, llamatest.TemplateQwen3Coder), "", "", special("<|im_end|>"))
+	template, err := Compile(llamatest.Template(t, llamatest.TemplateQwen3Coder), nil, special("<|im_end|>"))
 	if err != nil {
 		t.Fatal(err)
 	}

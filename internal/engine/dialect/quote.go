@@ -17,7 +17,10 @@ import (
 
 var (
 	// barredTag matches the form that nearly all families give to their markers of messages.
-	barredTag  = regexp.MustCompile(`^<[|｜].*>$`)
+	barredTag = regexp.MustCompile(`^<[|｜].*>$`)
+	// wholeTag matches a tag that a template spells out, and looseBar an end of one that it may put together.
+	wholeTag   = regexp.MustCompile(`<[|｜]?([\w▁]+|")[|｜]?>`)
+	looseBar   = regexp.MustCompile(`<[|｜]|[|｜]>`)
 	jsonString = regexp.MustCompile(`"(?:\\.|[^"\\])*"`)
 )
 
@@ -39,6 +42,9 @@ func (t *Template) reserve(special []Token) {
 	}
 	t.special = newBreaker(all)
 	t.reserved = newBreaker(reserved)
+	if looseBar.MatchString(wholeTag.ReplaceAllString(t.source, "")) {
+		t.reserved.expectBars()
+	}
 }
 
 func isThinkTag(text string) bool { return text == "<think>" || text == "</think>" }

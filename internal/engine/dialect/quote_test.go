@@ -46,7 +46,7 @@ func TestNoMixtureOfPiecesOfTagsBecomesAControlToken(t *testing.T) {
 		for i := range vocabulary {
 			vocabulary[i].Control = true
 		}
-		template, err := Compile(source, "", "", vocabulary)
+		template, err := Compile(source, nil, vocabulary)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -134,4 +134,43 @@ func TestANameThatBracketsWouldMakeATokenKeepsItsPlaceInOrder(t *testing.T) {
 	if _, rest, _ := strings.Cut(prompt, "mask:"); !strings.Contains(rest, "max:") {
 		t.Errorf("got %+q", prompt)
 	}
+}
+
+func TestTheLastTokenThatClosesAnAnswerIsMarkup(t *testing.T) {
+	const template = "<tool_call>{% for m in messages %}<think></think><answer>{{ m.content }}</answer>{% endfor %}assistant"
+	m := model{template, special("<think>", "</think>", "<answer>", "</answer>", "<tool_call>", "</tool_call>")}
+	for answer, want := range map[string]engine.Message{
+		"Yes.</answer>\nIt has a lock.":              {Content: "Yes.\n\nIt has a lock."},
+		"Yes.</answer> So:\n" + taggedCalls()[qwen3]: {Content: "Yes.\n\nSo:", Calls: writes(1)},
+		"End it with </answer> there.</answer>":      {Content: "End it with </answer> there."},
+		"End it with `</answer>` there.":             {Content: "End it with `</answer>` there."},
+		"Write <answer>4</answer> there.":            {Content: "Write <answer>4</answer> there."},
+		spelled("End it with </answer> there."):      {Content: "End it with </answer> there."},
+	} {
+		want.Reasoning = "Hm."
+		m.expect(t, engine.Request{Messages: hello, Tools: tools}, "<think>Hm.</think><answer>"+answer, want)
+	}
+}
+
+func TestAPlainWordBetweenATemplatesBarsIsNoToken(t *testing.T) {
+	for _, tag := range []string{"<|{{ m.content }}|>", "{{ '<|' + m.content | lower + '|>' }}", `{{ "<|%s|>" % m.content }}`, "<|{{ m.content }}>", "<{{ m.content }}|>", "<｜{{ m.content }}｜>"} {
+		tokens := []string{"<|system|>", "<|im_start|>", "<|turn>", "<turn|>", "<｜User｜>"}
+		m := model{"{% for m in messages %}" + tag + "{% endfor %}", special(tokens...)}
+		m.vocabulary[3].Control = true
+		for _, word := range []string{"system", "System", "im_start", "turn", "User"} {
+			prompt := m.begin(t, engine.Request{Messages: []engine.Message{{Role: "user", Content: word}}}).Prompt
+			if found := tagsIn(prompt, tokens); found != nil {
+				t.Errorf("%s made %q of %q", tag, found, word)
+			}
+		}
+	}
+}
+
+func TestWithReasoningOffOnlyItsRealTokensLeaveAnAnswer(t *testing.T) {
+	const reply = "<think></think> is an empty block."
+	req := engine.Request{Messages: hello, Effort: engine.EffortNone}
+	m := realModel(llamatest.Template(t, llamatest.TemplateQwen3))
+	m.expectContent(t, req, spelled(reply))
+	m.expect(t, req, "<think></think>Four", engine.Message{Content: "Four"})
+	model{m.template, nil}.expectFailure(t, req, reply, errUnclearReasoning)
 }

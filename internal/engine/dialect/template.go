@@ -20,10 +20,11 @@ const chatML = "{% for m in messages %}<|im_start|>{{ m.role }}\n{{ m.content }}
 // Template is a model's compiled chat template, together with the markup of the model's family.
 type Template struct {
 	dialect
-	jinja    *jinja.Template
-	source   string
-	bos, eos string
-	options  jinja.Options
+	jinja   *jinja.Template
+	source  string
+	options jinja.Options
+	// named has the texts of the special tokens that have a role, by the names of their variables.
+	named map[string]string
 	// interruption is the error that has ended the work of a copy from Until.
 	interruption error
 
@@ -51,9 +52,9 @@ type Template struct {
 	special *breaker
 }
 
-// Compile parses a chat template. bos and eos are the texts of the model's beginning-of-sequence
-// and end-of-sequence tokens, and special lists all of its special tokens.
-func Compile(source, bos, eos string, special []Token) (*Template, error) {
+// Compile parses a chat template. named has the texts of the model's tokens for variables such as bos_token and pad_token,
+// and special lists all of its special tokens.
+func Compile(source string, named map[string]string, special []Token) (*Template, error) {
 	// llama.cpp takes this one name for a template.
 	if source == "" || source == "chatml" {
 		source = chatML
@@ -66,7 +67,7 @@ func Compile(source, bos, eos string, special []Token) (*Template, error) {
 	known := !d.unknown
 	hasCalls := known && strings.Contains(source, "tool_calls")
 	t := &Template{
-		dialect: d, jinja: compiled, source: source, bos: bos, eos: eos,
+		dialect: d, jinja: compiled, source: source, named: named,
 		reasons:        d.start == inHeader || (d.think.end != "" && strings.Contains(source, d.think.end)),
 		rendersTools:   known && strings.Contains(source, "tools"),
 		rendersCalls:   hasCalls && !d.ownCalls,
@@ -197,10 +198,13 @@ func (t *Template) render(req engine.Request, messages []engine.Message) (string
 		"tools":                 nil,
 		"documents":             nil,
 		"add_generation_prompt": true,
-		"bos_token":             t.bos,
-		"eos_token":             t.eos,
+		"bos_token":             "",
+		"eos_token":             "",
 		"yesterday":             unknownDate,
 		"strftime_now":          jinja.Constant(unknownDate),
+	}
+	for name, text := range t.named {
+		variables[name] = text
 	}
 	if len(req.Tools) > 0 && t.rendersTools {
 		var tools []any

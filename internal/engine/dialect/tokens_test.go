@@ -92,7 +92,7 @@ func realModel(template string) model { return model{template, vocabularyOf(temp
 
 func (m model) begin(t testing.TB, req engine.Request) Turn {
 	t.Helper()
-	template, err := Compile(m.template, "", "", m.vocabulary)
+	template, err := Compile(m.template, nil, m.vocabulary)
 	if err != nil {
 		t.Fatal(err)
 	}

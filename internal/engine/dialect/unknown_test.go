@@ -29,7 +29,7 @@ func TestUnknownMarkupIsRefusedAndNeverContent(t *testing.T) {
 		t.Run(family.template, func(t *testing.T) {
 			// Without their signatures, the templates of Gemma and Mistral are those of unknown families.
 			source := strings.NewReplacer("<|tool_call>call:", "<|tool_call>run:", "[ARGS]", "[WITH]").Replace(llamatest.Template(t, family.template))
-			template, err := Compile(source, "", "", nil)
+			template, err := Compile(source, nil, nil)
 			if err != nil {
 				t.Fatal(err)
 			}

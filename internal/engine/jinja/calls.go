@@ -83,8 +83,6 @@ func global(name string) any {
 		return &function{call.joiner}
 	case "cycler":
 		return &function{call.cycler}
-	case "unk_token", "pad_token", "sep_token", "cls_token", "mask_token":
-		panic(failf("the variable %s is not supported", name))
 	}
 	return undefined{}
 }

@@ -131,3 +131,16 @@ func TestNoTextOfARequestAddsAControlTokenOrLeavesAMark(t *testing.T) {
 		})
 	}
 }
+
+func TestATemplateGetsTheTokensThatItsFileNames(t *testing.T) {
+	t.Parallel()
+	const template = "{{ messages[0].content }} {{ pad_token is defined }} {{ pad_token }} {{ mask_token is defined }} {{ unk_token | default('none') }}"
+	model := llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 1, Experts: 2, Template: template, BPE: true}
+	e := closing(t, llama.NewFile(onCPU(t), writeVariant(t, model, func(v *variant) {
+		v.set("tokenizer.ggml.padding_token_id", uint32(firstByteToken+'P'))
+	})))
+	got, err := e.Tokenize(t.Context(), ask("Hi"))
+	if want := must(e.Tokenize(t.Context(), engine.Request{Prompt: "Hi True P False none"})); err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %v and %v, want %v", got, err, want)
+	}
+}

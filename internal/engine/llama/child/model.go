@@ -196,13 +196,11 @@ func (m *model) prepare() (err error) {
 	m.parked = &parking{limitBytes: m.parkedBytes}
 	m.words = newVocabulary(m.library, m.handle)
 	m.words.maxLetters = m.maxLetters()
-	bos := m.words.text(m.bos(m.words.handle))
-	eos := m.words.text(m.eos(m.words.handle))
 	source := m.chatTemplate(m.handle, nil)
 	if err := dialect.CheckTemplate(source); err != nil {
 		return err
 	}
-	m.template, err = dialect.Compile(source, bos, eos, m.words.specialTokens())
+	m.template, err = dialect.Compile(source, m.namedTokens(), m.words.specialTokens())
 	if err != nil {
 		return err
 	}

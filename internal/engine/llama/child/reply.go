@@ -103,7 +103,9 @@ func (r *reply) rehearseEnd() (ended bool, _ error) {
 		return false, nil
 	}
 	r.turn.Parser = settled.Parser.Clone()
-	r.drain(true)
+	if r.drain(true); r.turn.Parser.CutInDoubt() {
+		return false, nil
+	}
 	unreadable := r.turn.Parser.Err() != nil
 	callFollows := r.turn.Parser.BrokeInLaterCall() || (!unreadable && settled.CallFollows)
 	if r.oneCall && r.calls != nil && callFollows {
