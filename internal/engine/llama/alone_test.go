@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -85,12 +86,12 @@ func TestBytesThatAreNoCharacterNeverReachAGrammar(t *testing.T) {
 	}
 }
 
-func TestAbandonedSchemasShutNobodyOut(t *testing.T) {
-	t.Parallel()
-	cfg := onCPU(t)
-	cfg.Parallel = 4
+// withSlowSchema returns an engine, and a request whose schema is too slow for it. A message "Loop" keeps its template busy.
+func withSlowSchema(t *testing.T, cfg llama.Config) (*llama.Engine, engine.Request) {
+	template := "{% if messages[0].content == 'Loop' %}{% for a in messages %}{% for b in messages %}{% for c in messages %}" +
+		"{% endfor %}{% endfor %}{% endfor %}{% endif %}{% for m in messages %}{{ m.content }}\n{% endfor %}"
 	// The second token takes the grammar minutes.
-	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 1, Experts: 2, Says: `{"left":¦` + strings.Repeat(`{"left":`, 11) + "¦100"}.Write(t)
+	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 1, Experts: 2, Template: template, Says: `{"left":¦` + strings.Repeat(`{"left":`, 11) + "¦100"}.Write(t)
 	w := openWeights(t, path)
 	// Unlike a disk, w counts a slice once for each chat that holds it. This gives it room for the whole model all the same.
 	w.maxAsk *= cfg.Parallel
@@ -102,6 +103,40 @@ func TestAbandonedSchemasShutNobodyOut(t *testing.T) {
 	}
 	req := ask("Hi")
 	req.Schema = []byte(`{"$ref": "#/$defs/term", "$defs": {"term": {"anyOf": [` + alternatives + `]}}}`)
+	return e, req
+}
+
+// This test is not parallel, because the steps that it abandons would starve the others.
+func TestOneSlowSchemaThatIsSentAgainAndAgainShutsNobodyOut(t *testing.T) {
+	cfg := onCPU(t)
+	cfg.Parallel = 4
+	e, req := withSlowSchema(t, cfg)
+	must(e.Tokenize(t.Context(), ask("Hi")))
+	// This request keeps the process from being replaced.
+	ctx, cancel := context.WithCancel(t.Context())
+	var busy, slow sync.WaitGroup
+	defer busy.Wait()
+	defer cancel()
+	busy.Go(func() { _, _ = e.Tokenize(ctx, ask(slices.Repeat([]string{"Loop"}, 20_001)...)) })
+	for range 16 {
+		slow.Go(func() {
+			if _, err := try(t.Context(), e, req); !strings.Contains(fmt.Sprint(err), "simplify the schema") {
+				t.Errorf("a slow schema gave %v", err)
+			}
+		})
+	}
+	slow.Wait()
+	req.Schema = []byte(`{"type": "object"}`)
+	if _, err := try(t.Context(), e, req); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAbandonedSchemasShutNobodyOut(t *testing.T) {
+	t.Parallel()
+	cfg := onCPU(t)
+	cfg.Parallel = 4
+	e, req := withSlowSchema(t, cfg)
 	var slow sync.WaitGroup
 	for range cfg.Parallel {
 		slow.Go(func() {

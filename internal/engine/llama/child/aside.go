@@ -6,8 +6,7 @@ import (
 	"context"
 	"errors"
 	"os"
-	"runtime"
-	"runtime/metrics"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +40,8 @@ type bounds struct {
 	heapBytes int64
 	// madeBytes must be set with heapBytes. The work keeps in it a low estimate of all that it has allocated.
 	madeBytes *atomic.Int64
+	// grammar is the text of the grammar of which the work is a step, if any.
+	grammar string
 }
 
 // mayBeToBlame reports whether the work has made enough to be why the heap, which all requests share, has grown by heapBytes.
@@ -88,55 +89,50 @@ func aside[T any](p *parent, within bounds, work func(interrupted func() error) 
 			case <-cancelled:
 				err = errCancelled
 			case <-ticks:
-				tookTooMuch := farExceeded() || (within.mayBeToBlame() && exceeded())
-				if spent >= within.time || tookTooMuch {
+				if spent >= within.time {
 					err = errRunaway
+				} else if farExceeded() || (within.mayBeToBlame() && exceeded()) {
+					err = errHeapGrew
 				}
 			}
 		}
 		abandoned.Store(true)
 		p.strays.Add(1)
+		p.strayGrammars.add(within.grammar, 1)
 		go func() {
 			<-done
+			p.strayGrammars.add(within.grammar, -1)
 			p.strays.Add(-1)
 		}()
 	})
 	return result, err
 }
 
-// A heapLedger knows how much of the heap's growth is due to contexts, so that a template is not blamed for it.
-type heapLedger struct {
-	// announcedBytes is the sum of all that chats have said they would allocate.
-	announcedBytes atomic.Int64
-	// pendingBytes is the part of that which may not have been allocated when another command's turn begins.
-	pendingBytes atomic.Int64
+// strayGrammars counts the abandoned steps of each grammar that are still running.
+type strayGrammars struct {
+	mu    sync.Mutex
+	steps map[string]int
 }
 
-// expect announces some bytes that will be allocated outside a turn, before done is called.
-func (h *heapLedger) expect(bytes int64) (done func()) {
-	h.announcedBytes.Add(bytes)
-	h.pendingBytes.Add(bytes)
-	return func() { h.pendingBytes.Add(-bytes) }
+func (s *strayGrammars) add(grammar string, steps int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.steps == nil {
+		s.steps = make(map[string]int)
+	}
+	if s.steps[grammar] += steps; s.steps[grammar] == 0 {
+		delete(s.steps, grammar)
+	}
 }
 
-// watch returns a function that reports whether the heap has grown by more than limitBytes from now on, beyond what was announced.
-func (h *heapLedger) watch(limitBytes int64) (exceeded func() bool) {
-	if limitBytes == 0 {
-		return func() bool { return false }
+// check refuses a grammar that has left many steps running, so that a client which keeps sending it cannot reach maxStrays.
+func (s *strayGrammars) check(grammar string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if grammar != "" && s.steps[grammar] >= manyStrays {
+		return blameSchema(errRunaway)
 	}
-	unannounced := func() int64 {
-		sample := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
-		metrics.Read(sample)
-		return int64(sample[0].Value.Uint64()) - h.announcedBytes.Load()
-	}
-	maxBytes := unannounced() + h.pendingBytes.Load() + limitBytes
-	return func() bool {
-		if unannounced() < maxBytes {
-			return false
-		}
-		runtime.GC() // It may be only garbage.
-		return unannounced() >= maxBytes
-	}
+	return nil
 }
 
 // awaitFewerStrays makes a chat wait for a moment if much abandoned work is running. Only the end of the process can stop that work,

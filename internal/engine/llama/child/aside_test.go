@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -106,4 +107,38 @@ func TestAGrammarWaitsOnlyBrieflyForAProcessThatStaysBusy(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyWorkThatRanAloneFailsForTheHeap(t *testing.T) {
+	const limitBytes = 8 << 20
+	synctest.Test(t, func(t *testing.T) {
+		p := &parent{model: new(model)}
+		runtime.GC()
+		var commands sync.WaitGroup
+		for _, runsAway := range []bool{false, true, true} {
+			commands.Go(func() {
+				p.cpu.join()
+				defer p.cpu.leave()
+				p.beginTurn(current{command: &command{Context: t.Context()}})
+				within := bounds{time: time.Minute, heapBytes: limitBytes, madeBytes: new(atomic.Int64)}
+				within.madeBytes.Store(limitBytes)
+				_, err := asideOnHeap(p, within, runsAway, func(interrupted func() error) (int, error) {
+					var kept [][]byte
+					for runsAway && interrupted() == nil {
+						kept = append(kept, make([]byte, limitBytes))
+						time.Sleep(turnGrace)
+					}
+					time.Sleep(time.Second)
+					runtime.KeepAlive(kept)
+					return 0, nil
+				})
+				if errors.Is(err, errRunaway) != runsAway {
+					t.Errorf("got %v, where the work runs away: %v", err, runsAway)
+				}
+			})
+			time.Sleep(10 * turnGrace)
+		}
+		commands.Wait()
+		time.Sleep(2 * time.Second)
+	})
 }

@@ -24,6 +24,8 @@ const (
 	renderTime     = 10 * time.Second
 	renderTimeEach = 10 * time.Millisecond
 	renderBytes    = 256 << 20
+	// bulkyJSONBytes is how much JSON a request must have to take a large share of renderBytes once that is parsed.
+	bulkyJSONBytes = 64 << 10
 	// prepareTime limits rendering of any length, tokenizing, and compiling a grammar.
 	prepareTime = 5 * time.Minute
 	// schemaTime limits the choice of one token under a grammar, and the validation of a reply.
@@ -65,6 +67,9 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 		return done, err
 	}
 	defer s.release()
+	if err := p.strayGrammars.check(turn.Grammar); err != nil {
+		return done, err
+	}
 	if m.gpuGate != nil {
 		// Upload to the GPU the layers whose experts are all on the disk, so that they run at full
 		// speed from the first token.
@@ -97,7 +102,7 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 // begin renders the prompt with the model's chat template, and tokenizes it. It refuses one that is far too long.
 func (m *model) begin(req engine.Request, p *parent) (dialect.Turn, []token, error) {
 	within := bounds{time: min(renderTime+time.Duration(len(req.Messages))*renderTimeEach, prepareTime), heapBytes: renderBytes, madeBytes: new(atomic.Int64)}
-	turn, err := aside(p, within, func(interrupted func() error) (dialect.Turn, error) {
+	turn, err := asideOnHeap(p, within, jsonBytes(req) > bulkyJSONBytes, func(interrupted func() error) (dialect.Turn, error) {
 		return m.template.Until(within.madeBytes, interrupted).Begin(req)
 	})
 	if errors.Is(err, errRunaway) {
@@ -113,6 +118,20 @@ func (m *model) begin(req engine.Request, p *parent) (dialect.Turn, []token, err
 		return turn, nil, engine.Refuse("the prompt could not be divided into tokens, because %v; shorten it", err)
 	}
 	return turn, prompt, err
+}
+
+// jsonBytes returns the size of a request's schemas and of its calls' arguments.
+func jsonBytes(req engine.Request) int {
+	bytes := len(req.Schema)
+	for _, tool := range req.Tools {
+		bytes += len(tool.Parameters)
+	}
+	for _, m := range req.Messages {
+		for _, call := range m.Calls {
+			bytes += len(call.Arguments)
+		}
+	}
+	return bytes
 }
 
 // tokensOf does the work of engine.Tokenizer.

@@ -22,6 +22,8 @@ const noToken token = -1
 type constraint struct {
 	lib    *library
 	handle samplerHandle
+	// text is the grammar, in GBNF.
+	text string
 	// shownAs has the tokens that the grammar is not shown as they are.
 	shownAs map[token]token
 	// fragments has the text of each token that is not whole characters, and partial is the character with which the reply breaks off.

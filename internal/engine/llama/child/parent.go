@@ -22,7 +22,8 @@ type parent struct {
 	events   *gob.Encoder
 	progress progress
 	// strays counts the work that aside has abandoned, and that still runs.
-	strays atomic.Int32
+	strays        atomic.Int32
+	strayGrammars strayGrammars
 	// working counts the commands that have not been answered, apart from those in awaitFewerStrays.
 	working atomic.Int32
 	cpu     timeshare

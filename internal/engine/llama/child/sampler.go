@@ -60,7 +60,7 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 	}
 	made := &sampler{lib: m.library, candidates: make([]candidate, m.words.size)}
 	if grammar != "" {
-		made.grammar = &constraint{lib: m.library, handle: m.newGrammar(m.words.handle, grammar, "root"), shownAs: m.disguises(), fragments: m.fragments()}
+		made.grammar = &constraint{lib: m.library, handle: m.newGrammar(m.words.handle, grammar, "root"), text: grammar, shownAs: m.disguises(), fragments: m.fragments()}
 		if made.grammar.handle == 0 {
 			return nil, engine.Refuse("the request's JSON schema cannot be used: %v", m.failure("compile the grammar that was made from the schema"))
 		}
@@ -109,7 +109,7 @@ func (s *sampler) nextAside(p *parent, logits []float32) (token, error) {
 	// The logits lie in the context, which may be gone before an abandoned choice ends.
 	logits = slices.Clone(logits)
 	s.choosing.Add(1)
-	choice, err := aside(p, bounds{time: schemaTime}, func(func() error) (token, error) {
+	choice, err := aside(p, bounds{time: schemaTime, grammar: s.grammar.text}, func(func() error) (token, error) {
 		defer s.choosing.Done()
 		return s.next(logits)
 	})
