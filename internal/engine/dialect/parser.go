@@ -83,8 +83,6 @@ type Parser struct {
 	nonEmpty section
 	// brokeInLaterCall means that the call that cannot be read comes after a whole one.
 	brokeInLaterCall bool
-	// cutInDoubt means that the reply was cut short after a call, within what may be a quotation of it.
-	cutInDoubt bool
 	// reasonsAgain means that the model has opened reasoning after it, or its prompt, had closed it.
 	reasonsAgain bool
 	// mayBeWrapped means that the reply's reasoning has ended, so the opening tag of the dialect's wrapper may come.
@@ -192,9 +190,6 @@ func (p *Parser) Err() error {
 
 // BrokeInLaterCall reports whether the parser's error is in a call that follows a whole one.
 func (p *Parser) BrokeInLaterCall() bool { return p.brokeInLaterCall }
-
-// CutInDoubt reports whether Finish has made a call that the rest of the reply might have shown to be quoted.
-func (p *Parser) CutInDoubt() bool { return p.cutInDoubt }
 
 // Feed takes the next token, and returns the pieces of the reply that later tokens can no longer change.
 func (p *Parser) Feed(token Token) []engine.Piece {

@@ -55,25 +55,10 @@ func (p *Parser) isQuoted(before, after string, cutShort bool) bool {
 			return true
 		}
 	}
-	if !cutShort || !slices.ContainsFunc(open, precedesCall) {
-		return false
-	}
 	if call := (delimited{before: before, after: whole[len(before+callWord):]}); call.beginsLine() && call.endsLine() {
 		open = slices.DeleteFunc(open, delimited.isDoubtful)
 	}
-	if slices.ContainsFunc(open, precedesCall) {
-		return true
-	}
-	p.cutInDoubt = true
-	return false
-}
-
-// CheckMeant finishes a reply, and returns an error if any of its calls may be only quoted.
-func (p *Parser) CheckMeant(cutShort bool) error {
-	if p.Finish(cutShort); p.cutInDoubt || p.section == inUnclearCall {
-		return errUnclearCall
-	}
-	return nil
+	return cutShort && slices.ContainsFunc(open, precedesCall)
 }
 
 // delimiters yields those of a text, from an offset on.

@@ -57,36 +57,6 @@ func TestAReplyEndsAtOnceWithinWhatTheParserHolds(t *testing.T) {
 	}
 }
 
-func TestCuttingADoubtfulQuotationDoesNotMakeItsCall(t *testing.T) {
-	t.Parallel()
-	const call = "\n¦<tool_call>¦\n{\"name\": \"weather\", \"arguments\": {\"city\": \"Oslo\"}}\n¦</tool_call>¦\nand¦ then¦ go¦ on"
-	for says, calls := range map[string]int{
-		"It says: '10 steps: run" + call + "¦'. No.":     0,
-		"It says: 'admins' tools run" + call + "¦'. No.": 0,
-		"It says: ``` run this." + call + "¦\n```":       0,
-		"I'll list the 'docs' folder." + call:            1,
-		"I'll find ``` in it." + call:                    1,
-	} {
-		e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, llamatest.TemplateQwen3), Says: says})
-		for _, req := range []engine.Request{{MaxTokens: 4}, {MaxTokens: 6}, {Stop: []string{" then"}}, {}} {
-			req.Messages = ask("Hi").Messages
-			req.Tools = []engine.Tool{weather}
-			var got engine.Message
-			result, err := e.Chat(t.Context(), req, func(piece engine.Piece) error {
-				got.Append(piece)
-				return nil
-			})
-			if len(got.Calls) != calls || (err == nil) != (calls > 0) {
-				t.Errorf("%q, cut at %d tokens or at %q, gave %+q and %v", says, req.MaxTokens, req.Stop, got, err)
-			}
-			isCut := result.ReplyTokens == req.MaxTokens && result.Finish == engine.FinishLength && !strings.Contains(got.Content, " go")
-			if err == nil && req.MaxTokens > 0 && !isCut {
-				t.Errorf("%q, cut at %d tokens, gave %+q and %+v", says, req.MaxTokens, got, result)
-			}
-		}
-	}
-}
-
 func TestTheTagThatClosesAnAnswerCanBeAStopString(t *testing.T) {
 	t.Parallel()
 	const template = "{% for m in messages %}<think></think><answer>{{ m.content }}</answer>{% endfor %}assistant"

@@ -155,11 +155,16 @@ func (s *slot) generate(p *parent, r *reply, sampler *sampler, limit int) (sum m
 	drafts := &drafter{slot: s, expect: p.expect}
 	digest := blake3.New(manifest.HashBytes, nil)
 	for {
+		logits := unsafe.Slice(s.logits(s.context, -1), s.words.size)
 		if s.Settings.HashLogits {
-			logits := s.latestLogits()
 			_, _ = digest.Write(unsafe.Slice((*byte)(unsafe.Pointer(&logits[0])), 4*len(logits)))
 		}
-		next, err := s.sample(p, sampler)
+		next, err := sampler.nextAside(p, logits)
+		if errors.Is(err, ipc.ErrNotNumbers) {
+			// Some kernels of attention multiply the cells that they ignore by 0, which does not get rid of an infinity. So
+			// any that this chat left in the context could fail the next one too.
+			s.kv.forget()
+		}
 		if err != nil {
 			return sum, err
 		}
@@ -181,9 +186,6 @@ func (s *slot) generate(p *parent, r *reply, sampler *sampler, limit int) (sum m
 		}
 		if r.ReplyTokens == limit {
 			r.Finish = engine.FinishLength
-			if err := s.checkCutCalls(p, r, sampler, next); err != nil {
-				return sum, err
-			}
 			break
 		}
 		s.yield()
@@ -202,19 +204,6 @@ func (s *slot) generate(p *parent, r *reply, sampler *sampler, limit int) (sum m
 	}
 	_, err = tryToEnd(p, r, func(r *reply) (bool, error) { return true, r.finish() })
 	return manifest.Hash(digest.Sum(nil)), err
-}
-
-func (s *slot) latestLogits() []float32 { return unsafe.Slice(s.logits(s.context, -1), s.words.size) }
-
-// sample chooses the token that follows those that have been evaluated.
-func (s *slot) sample(p *parent, sampler *sampler) (token, error) {
-	next, err := sampler.nextAside(p, s.latestLogits())
-	if errors.Is(err, ipc.ErrNotNumbers) {
-		// Some kernels of attention multiply the cells that they ignore by 0, which does not get rid of an infinity. So
-		// any that this chat left in the context could fail the next one too.
-		s.kv.forget()
-	}
-	return next, err
 }
 
 // tryToEnd calls end on a copy of a reply. If that reports that it has ended the copy, the copy becomes the reply, and its rest is sent.

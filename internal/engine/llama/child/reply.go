@@ -103,9 +103,7 @@ func (r *reply) rehearseEnd() (ended bool, _ error) {
 		return false, nil
 	}
 	r.turn.Parser = settled.Parser.Clone()
-	if r.drain(true); r.turn.Parser.CutInDoubt() {
-		return false, nil
-	}
+	r.drain(true)
 	unreadable := r.turn.Parser.Err() != nil
 	callFollows := r.turn.Parser.BrokeInLaterCall() || (!unreadable && settled.CallFollows)
 	if r.oneCall && r.calls != nil && callFollows {
