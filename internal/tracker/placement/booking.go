@@ -13,6 +13,8 @@ import (
 // Where no copy can be moved and the missing ones only just fit, the last room must not be left with donors that hold the needy slices
 // already. So each round books a donor's room for each missing copy, and the copy may go elsewhere only into room that no other has
 // booked. A donor that is refused a copy therefore has others to fetch, and never idles for a slow one (journal/room-without-trust.md).
+//
+// Only empty room is booked. A donor also offers a retired model's, but finds out only when it needs that whether it may delete any.
 
 const (
 	// maxBookingSteps bounds the search for one set of bookings. The copies that it leaves without one may go to any donor.
@@ -52,6 +54,8 @@ type bookings struct {
 	steps int
 	// searched holds the disks whose bookings have been tried elsewhere, since a copy was last booked.
 	searched map[*bookedDisk]bool
+	// complete means that every missing copy has found a place.
+	complete bool
 }
 
 type bookedDisk struct {
@@ -59,7 +63,7 @@ type bookedDisk struct {
 	// booked lists the copies while the bookings are being made, and next is the position of the one that was last tried elsewhere.
 	booked []*index.Slice
 	next   int
-	// keptBytes is the size of the booked copies, and of the reserve if they may not use that.
+	// keptBytes is the size of the booked copies, and of the room that they may not use.
 	keptBytes int64
 }
 
@@ -74,7 +78,7 @@ func (r *round) mayStrandRoom(roomBytes func(*index.Peer) int64) bool {
 	var rooms []int64
 	byNetwork := make(map[netip.Prefix]int64)
 	for _, t := range r.takers.all {
-		sureBytes := max(min(t.roomBytes, roomBytes(t.Peer))-r.largestMissingBytes, 0)
+		sureBytes := max(min(t.roomBytes-t.ObsoleteBytes, roomBytes(t.Peer))-r.largestMissingBytes, 0)
 		rooms = append(rooms, sureBytes)
 		byNetwork[t.Network] += sureBytes
 	}
@@ -103,8 +107,9 @@ func (r *round) bookingsFor(s *index.Slice) *bookings {
 	// The order differs in each round, so that no copy waits long for a slow donor if another will do.
 	for _, i := range r.rng.Perm(len(r.takers.all)) {
 		d := &bookedDisk{taker: &r.takers.all[i]}
+		d.keptBytes = d.ObsoleteBytes
 		if kind != repairClaim && r.x.ReserveIsKept {
-			d.keptBytes = reserveBytes(d.Peer)
+			d.keptBytes = max(d.keptBytes, reserveBytes(d.Peer))
 		}
 		b.diskOf[d.taker] = d
 		if d.unbookedBytes() > 0 {
@@ -116,10 +121,13 @@ func (r *round) bookingsFor(s *index.Slice) *bookings {
 		return b
 	}
 	slices.SortFunc(needy, func(a, b *index.Slice) int { return cmp.Compare(b.Bytes(), a.Bytes()) })
+	b.complete = true
 	for _, s := range needy {
 		for range r.floor - r.pool.Copies(s) - r.pool.Incoming(s) {
 			if b.find(s) {
 				clear(b.searched)
+			} else {
+				b.complete = false
 			}
 		}
 	}
@@ -205,13 +213,15 @@ func (b *bookings) cancel(d *bookedDisk, s *index.Slice) {
 }
 
 // isBookedForOthers reports whether the next copy of s, which is at a level, must leave t's room to other slices. That is so only if
-// it can have a place of its own instead.
+// it can have a place of its own instead. A slice that is down to one copy yields only if that lets every repair finish.
 func (r *round) isBookedForOthers(t *taker, s *index.Slice, level int, v vacancy) bool {
-	endangered := r.lostCopy(s) && level < r.floor-1
-	if !r.booksRoom || level >= r.floor || endangered {
+	if !r.booksRoom || level >= r.floor {
 		return false
 	}
 	b := r.bookingsFor(s)
+	if endangered := r.lostCopy(s) && level < r.floor-1; endangered && !b.complete {
+		return false
+	}
 	if d := b.diskOf[t]; d.unbookedBytes() >= s.Bytes() || slices.Contains(b.places[s], d) {
 		return false
 	}

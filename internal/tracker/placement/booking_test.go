@@ -135,3 +135,62 @@ func TestASlowDonorWithMostOfTheRoomHoldsUpOtherRepairsOnlyBriefly(t *testing.T)
 		w.pass(time.Second)
 	}
 }
+
+// obeyWithNoAnchor runs until no more orders come, among donors that can delete no retired slice. One that needs such room fails
+// its order, and offers the room no longer.
+func (w *world) obeyWithNoAnchor() {
+	for quiet := 0; quiet < 5; quiet++ {
+		for _, o := range w.plan() {
+			quiet = 0
+			vitals := o.Donor.Vitals
+			if vitals.FreeBytes -= vitals.ObsoleteBytes; vitals.FreeBytes >= sliceBytes {
+				w.obey([]placement.Order{o})
+				continue
+			}
+			vitals.ObsoleteBytes = 0
+			w.Report(o.Donor, &wire.Report{Vitals: vitals}, w.now)
+			w.fail(o)
+		}
+		w.pass(time.Second)
+	}
+}
+
+// Two of the donors that stay have most of the empty room, and all of them offer that of a retired model.
+func TestARepairThatFitsInEmptyRoomNeedsNoneOfARetiredModels(t *testing.T) {
+	for _, deaths := range []int{1, 4} {
+		var stranded []uint64
+		fitted := 0
+		for seed := range *drawn {
+			r := rand.New(rand.NewPCG(seed, 9))
+			w := newWorld(t, seed)
+			w.planner.Policy.KeepsSurplus = true
+			donors := w.donors(15, 30, dialable)
+			w.publish(120)
+			w.settle()
+			for _, p := range donors[:deaths] {
+				w.Leave(p)
+			}
+			for i, p := range donors[deaths:] {
+				p.DiskBytes = 300 * sliceBytes
+				p.FreeBytes = r.Int64N(3) * sliceBytes
+				if i < 2 {
+					p.FreeBytes = 80 * sliceBytes
+				}
+			}
+			if !w.repairFits() {
+				continue
+			}
+			fitted++
+			for _, p := range donors[deaths:] {
+				p.ObsoleteBytes = 30 * sliceBytes
+				p.FreeBytes += p.ObsoleteBytes
+			}
+			if w.obeyWithNoAnchor(); w.shortfall() != nil {
+				stranded = append(stranded, seed)
+			}
+		}
+		if len(stranded) > 0 || fitted == 0 {
+			t.Errorf("after %d deaths, %d of %d swarms leave room stranded, with seeds %v", deaths, len(stranded), fitted, stranded)
+		}
+	}
+}

@@ -11,12 +11,12 @@ import (
 // wrong place then stays there. So surplus copies fill only half of each disk, none is made once the disks are nearly full,
 // and the last of the room is booked for the copies that need it (booking.go).
 
-// nearlyFull reports whether the pool lacks the room for one more copy of everything, beside the promised ones that are missing.
+// nearlyFull reports whether the pool lacks the empty room for one more copy of everything, beside the promised ones that are missing.
 func (r *round) nearlyFull() bool {
 	var freeBytes int64
 	for _, p := range r.x.Donors() {
 		if r.pool.Has(p) {
-			freeBytes += min(p.FreeBytes, r.catalog.distinctBytes)
+			freeBytes += min(p.FreeBytes-p.ObsoleteBytes, r.catalog.distinctBytes)
 		}
 	}
 	return freeBytes-r.missingBytes < r.catalog.distinctBytes

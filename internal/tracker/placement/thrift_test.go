@@ -213,3 +213,20 @@ func TestSpareCopiesLeaveTheRoomThatAMissingCopyCanUse(t *testing.T) {
 		t.Errorf("its slices with 0, 1, 2... copies are %v", status.ByCopies)
 	}
 }
+
+// A retired model fills over half of each disk, and its file is gone.
+func TestSpareCopiesLeaveEmptyRoomForARepairBesideARetiredModel(t *testing.T) {
+	w := newWorld(t, 1)
+	w.planner.Policy.KeepsSurplus = true
+	donors := w.donors(10, 100, dialable)
+	for _, p := range donors {
+		p.ObsoleteBytes = 60 * sliceBytes
+	}
+	w.publish(110)
+	w.settle()
+	w.Leave(donors[0])
+	w.obeyWithNoAnchor()
+	if err := w.shortfall(); err != nil {
+		t.Error(err)
+	}
+}
