@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -21,6 +22,11 @@ const (
 	maxBookingSteps = 1 << 18
 	// maxBookedSlices is how many slices those steps are enough for. While more are needy, none is booked.
 	maxBookedSlices = maxBookingSteps / sampledTakers / wire.Floor
+
+	// A slice that is down to one copy waits for a busy donor only if that finishes each repair within promptRepair, and has at most
+	// maxBatches times as many such slices booked as it has orders. Together they bound the wait at about 40 s.
+	promptRepair = 4 * time.Second
+	maxBatches   = 10
 )
 
 // A claim says why a slice lacks a promised copy. Each kind is booked as if there were no other, so that no repair yields to a new model.
@@ -65,9 +71,18 @@ type bookedDisk struct {
 	next   int
 	// keptBytes is the size of the booked copies, and of the room that they may not use.
 	keptBytes int64
+	// endangered counts the booked slices that have at most one copy.
+	endangered int
 }
 
 func (d *bookedDisk) unbookedBytes() int64 { return d.roomBytes - d.keptBytes }
+
+// isPrompt reports whether d will soon have come to all its endangered slices.
+func (d *bookedDisk) isPrompt(now time.Time) bool {
+	slow := func(t *index.Task) bool { return t.Class == wire.ClassRepair && t.Age(now) >= promptRepair }
+	shortQueue := d.slots[repairLane] > 0 || d.endangered <= maxBatches*len(d.Tasks())
+	return shortQueue && !slices.ContainsFunc(d.Tasks(), slow)
+}
 
 // mayStrandRoom reports whether a missing copy could be left with no place, if each donor had only some of its room. None can if they
 // would all fit without the two roomiest donors or networks, since no more than those can be ruled out for a slice.
@@ -203,30 +218,42 @@ func (b *bookings) mayBook(d *bookedDisk, s *index.Slice) bool {
 }
 
 func (b *bookings) book(d *bookedDisk, s *index.Slice) {
-	d.keptBytes += s.Bytes()
+	b.tally(d, s, 1)
 	b.places[s] = append(b.places[s], d)
 }
 
 func (b *bookings) cancel(d *bookedDisk, s *index.Slice) {
-	d.keptBytes -= s.Bytes()
+	b.tally(d, s, -1)
 	b.places[s] = slices.DeleteFunc(b.places[s], func(other *bookedDisk) bool { return other == d })
 }
 
-// isBookedForOthers reports whether the next copy of s, which is at a level, must leave t's room to other slices. That is so only if
-// it can have a place of its own instead. A slice that is down to one copy yields only if that lets every repair finish.
+func (b *bookings) tally(d *bookedDisk, s *index.Slice, change int) {
+	d.keptBytes += int64(change) * s.Bytes()
+	if b.pool.Copies(s) <= 1 {
+		d.endangered += change
+	}
+}
+
+// isBookedForOthers reports whether the next copy of s, which is at a level, must leave t's empty room to other slices. That is so only
+// if it can have a place of its own instead. A slice that is down to one copy yields only briefly, and only if every repair then fits.
 func (r *round) isBookedForOthers(t *taker, s *index.Slice, level int, v vacancy) bool {
 	if !r.booksRoom || level >= r.floor {
 		return false
 	}
-	b := r.bookingsFor(s)
-	if endangered := r.lostCopy(s) && level < r.floor-1; endangered && !b.complete {
+	v.inReserve = mayUseReserve(r.x, s, level)
+	v.displaces = false
+	if !t.fits(s, v) {
 		return false
 	}
+	b := r.bookingsFor(s)
 	if d := b.diskOf[t]; d.unbookedBytes() >= s.Bytes() || slices.Contains(b.places[s], d) {
 		return false
 	}
-	v.inReserve = mayUseReserve(r.x, s, level)
-	return slices.ContainsFunc(b.places[s], func(d *bookedDisk) bool { return d.fits(s, v) && !d.reserved && mayHold(r.pool, d.Peer, s) })
+	endangered := r.lostCopy(s) && level < r.floor-1
+	return slices.ContainsFunc(b.places[s], func(d *bookedDisk) bool {
+		worthWaiting := !endangered || (b.complete && d.isPrompt(r.now))
+		return worthWaiting && d.fits(s, v) && !d.reserved && mayHold(r.pool, d.Peer, s)
+	})
 }
 
 // noteOrder ends one booking of s, which t has been ordered to fetch.

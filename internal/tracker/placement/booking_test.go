@@ -194,3 +194,34 @@ func TestARepairThatFitsInEmptyRoomNeedsNoneOfARetiredModels(t *testing.T) {
 		}
 	}
 }
+
+// The second model's third copies fit only on the small donor, so the first model's repairs are all booked on the two large ones.
+func TestALastCopyDoesNotWaitLongForTheDonorsThatAreBookedForIt(t *testing.T) {
+	for name, c := range map[string]struct{ endangered, seconds int }{"slow donors": {20, 5}, "a long queue": {200, 1}} {
+		w := newWorld(t, 1)
+		w.planner.Policy.KeepsSurplus = true
+		first, second := w.publish(c.endangered), w.publish(100)
+		large := w.donors(2, 400, dialable)
+		dying := w.donors(2, 400, dialable)
+		for _, p := range append(w.donors(1, c.endangered, dialable), dying...) {
+			w.tell(p, wire.News{Model: first.Name, Held: first.All()})
+		}
+		for _, p := range append(large, dying[0]) {
+			w.tell(p, wire.News{Model: second.Name, Held: second.All()})
+		}
+		small := w.donors(1, 100, dialable)[0]
+		for _, p := range dying {
+			w.Leave(p)
+		}
+		helps := false
+		for range c.seconds {
+			orders := slices.DeleteFunc(w.plan(), func(o placement.Order) bool { return o.Donor != small })
+			helps = helps || slices.ContainsFunc(orders, func(o placement.Order) bool { return o.Slice.Ref().Model == first.Name })
+			w.obey(orders)
+			w.pass(time.Second)
+		}
+		if !helps {
+			t.Errorf("beside %s, the small donor fetches only third copies", name)
+		}
+	}
+}
