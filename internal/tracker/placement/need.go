@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -41,6 +42,7 @@ func (r *round) survey() {
 			if missing := r.floor - r.pool.Copies(s); missing > 0 {
 				r.missingBytes += int64(missing) * s.Bytes()
 				r.largestMissingBytes = max(r.largestMissingBytes, s.Bytes())
+				r.smallestMissingBytes = min(cmp.Or(r.smallestMissingBytes, s.Bytes()), s.Bytes())
 			}
 			r.noteSurplus(s)
 			r.noteNew(s)

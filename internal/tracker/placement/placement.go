@@ -82,6 +82,8 @@ type Planner struct {
 	uncountedBudget budget
 	foreign         foreignWaits
 	neglect         neglect
+	// queuedSince is since when repairs have been waiting for a donor to be free. It is zero if none is.
+	queuedSince time.Time
 	// began means that Plan has been called.
 	began bool
 	// assumedSpread lists the models that had copies then, and were not known to be spreading.
@@ -137,8 +139,8 @@ type round struct {
 	launch    launch
 	// missingBytes is the size of all the promised copies that have yet to be made.
 	missingBytes int64
-	// largestMissingBytes is the size of the largest of them.
-	largestMissingBytes int64
+	// largestMissingBytes and smallestMissingBytes are the sizes of the largest and the smallest of them.
+	largestMissingBytes, smallestMissingBytes int64
 	// unorderedBytes is the size of the lost copies that are not yet on order.
 	unorderedBytes int64
 	// bareBytes is the room that is set aside for bare slices (bare.go), and spareBytes is what that leaves for other copies.
@@ -200,6 +202,7 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 	counted.floor = wire.Floor
 	counted.budget = &p.countedBudget
 	counted.orderCopies()
+	counted.noteQueue()
 	counted.orderTrials()
 	p.foreign.surveyed = now
 
@@ -400,6 +403,9 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	if taker == nil && full && r.sparesRetired && !makingRoom && !awaitsEvictions {
 		r.sparesRetired = false
 		taker, full = r.choose(s, task.Class, level)
+	}
+	if taker == nil && !full && r.hasQueuedTooLong(s) {
+		taker, _ = r.chooseAmong(s, task.Class, level, vacancy{inReserve: true, displaces: true})
 	}
 	if taker == nil && !full {
 		r.backlog = r.backlog || task.Class == wire.ClassRepair

@@ -157,16 +157,23 @@ func (r *round) rescueTrials() {
 	case r.now.Sub(r.neglect.untriedSince) >= rescueAfter:
 		r.rng.Shuffle(len(short), func(i, j int) { short[i], short[j] = short[j], short[i] })
 		for _, p := range candidates[:min(len(candidates), costlyTrials)] {
-			r.tryOn(p, &short)
+			if r.tryOn(p, &short) && r.neglect.since.IsZero() { // The repairs that need this donor have waited just as long.
+				r.neglect.since = r.neglect.untriedSince
+			}
 		}
 	}
 }
 
 // neglected returns the slices that lack a copy, that nobody is fetching, and that one of the round's donors could take, the
-// scarcest first. It also reports whether this tracker's earlier orders to donors that do not follow it are still under way.
+// scarcest first. It also reports whether this tracker's earlier orders to donors that do not follow it are still under way, as a
+// trial is until its audits have been passed.
 func (r *round) neglected() (neglected []*index.Slice, rescuing bool) {
 	ours := func(t *index.Task) bool { return !t.Foreign }
-	rescuing = slices.ContainsFunc(r.x.Donors(), func(d *index.Peer) bool { return !d.Following && slices.ContainsFunc(d.Tasks(), ours) })
+	steppedInLately := r.now.Sub(r.neglect.ordered) < rescueAfter
+	rescuing = slices.ContainsFunc(r.x.Donors(), func(d *index.Peer) bool {
+		awaitsAudits := steppedInLately && d.OnProbation() && d.Delivered()
+		return !d.Following && (awaitsAudits || slices.ContainsFunc(d.Tasks(), ours))
+	})
 	if len(r.takers.all) == 0 {
 		return nil, rescuing
 	}

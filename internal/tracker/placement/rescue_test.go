@@ -1,9 +1,11 @@
 package placement_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -115,4 +117,40 @@ func TestATrackerThatIsNotFollowedRepairsAsFastAsDonorsFinish(t *testing.T) {
 	if err := w.shortfall(); err != nil {
 		t.Error(err)
 	}
+}
+
+// rescueTime returns how long a repair takes under a leader that orders nothing, if only one donor has room.
+func rescueTime(t *testing.T, donorIsNew bool) time.Duration {
+	w := newWorld(t, 1)
+	holders := w.donors(wire.Floor, 100, wire.ReachDialable)
+	w.publish(4)
+	w.settle()
+	heir := w.donors(1, 100, wire.ReachDialable)[0]
+	w.SetProbation(heir, donorIsNew)
+	w.followAnother(append(holders, heir)...)
+	w.Leave(holders[0])
+	began := w.now
+	for w.shortfall() != nil && w.now.Sub(began) < time.Hour {
+		w.obeyRescues(1)
+		if heir.OnProbation() && heir.Delivered() {
+			w.obeyRescues(1) // It has two audits to pass.
+			w.SetProbation(heir, false)
+		}
+	}
+	return w.now.Sub(began)
+}
+
+func TestANeglectedRepairDoesNotWaitAgainAfterANewDonorsTrial(t *testing.T) {
+	if usual, took := rescueTime(t, false), rescueTime(t, true); took > usual+3*time.Second {
+		t.Errorf("it took %v, against %v beside an established donor", took, usual)
+	}
+}
+
+func TestALeaderThatOrdersNothingDelaysARepairNoMoreThanOneThatIsLost(t *testing.T) {
+	const bound = 2*time.Second + 15*time.Second
+	var err error
+	if took := rescueTime(t, false); took > bound {
+		err = fmt.Errorf("the repair took %v", took)
+	}
+	knownbug.Shows(t, "some-repairs-outlast-their-bound", err, "the repair took 2")
 }

@@ -156,8 +156,8 @@ func (r *round) tryOn(p *index.Peer, list *[]*index.Slice) bool {
 		roomBytes -= t.Slice.Bytes()
 	}
 	mayCount := p.Enrolled() || !r.x.Enrols()
-	// A trial is kept like any copy, so it must not fill a tiny disk with a spare one while promised ones are missing.
-	savesRoom := r.Policy.KeepsSurplus && r.missingBytes > 0
+	// A trial is kept like any copy, so it must not fill a tiny disk with a spare one if a missing copy needs that room.
+	savesRoom := r.roomIsOwed && r.missingBytes > 0 && r.smallestMissingBytes <= roomBytes
 	i := slices.IndexFunc(*list, func(s *index.Slice) bool {
 		mayDisplace := func() bool { return mayCount && r.mayDisplace(s, r.pool.Copies(s)+r.pool.Incoming(s)) }
 		fits := s.Bytes() <= roomBytes-p.ObsoleteBytes || (s.Bytes() <= roomBytes && mayDisplace())

@@ -107,3 +107,24 @@ func TestANewcomerWithNoEmptyRoomIsTriedOnASliceThatItHas(t *testing.T) {
 		}
 	}
 }
+
+func TestATinyDonorIsTriedOnASpareCopyIfNoMissingOneNeedsItsRoom(t *testing.T) {
+	for name, lack := range map[string]func(*world){
+		"is too large for it": func(w *world) { w.publishSized(1, 2000*sliceBytes) },
+		"has room elsewhere, and no source": func(w *world) {
+			m := w.publish(1)
+			w.tell(w.seed, wire.News{Model: m.Name, Dropped: m.All()})
+		},
+	} {
+		w := newWorld(t, 1)
+		w.planner.Policy.KeepsSurplus = true
+		w.donors(3, 1000, dialable)
+		w.publish(20)
+		w.settle()
+		lack(w)
+		tiny := w.newcomers(1, 1, 1)[0]
+		if w.obey(w.plan()); !tiny.Delivered() {
+			t.Errorf("it has no trial beside a missing slice that %s", name)
+		}
+	}
+}
