@@ -24,10 +24,15 @@ func smallAllowance() allowance {
 	return allowance{readBytes: 2 << 20, reads: network.NewSubnetLimiter(10, 512), upload: network.NewCap(nil)}
 }
 
-// largeAllowance is about what an SSD reads, since repairs and owners wait for it (journal/whom-to-trust.md). Its proofs are many
+// seedsAllowance is about what an SSD reads, since repairs and owners wait for it (journal/whom-to-trust.md). Its proofs are many
 // enough to count against the owner's cap on upload.
-func largeAllowance(upload *rate.Limiter) allowance {
+func seedsAllowance(upload *rate.Limiter) allowance {
 	return allowance{readBytes: 4 << 20, reads: network.NewSubnetLimiter(128, 1024), upload: network.NewCap(upload)}
+}
+
+// trustedAllowance has as many bytes as seedsAllowance, but counts them finely, so that small slices are not held up by their number.
+func trustedAllowance(upload *rate.Limiter) allowance {
+	return allowance{readBytes: 256 << 10, reads: network.NewSubnetLimiter(2048, 16384), upload: network.NewCap(upload)}
 }
 
 // spend takes one read from the first allowance that has any left for a subnet, and returns that allowance, or nil.

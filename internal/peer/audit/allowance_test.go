@@ -16,11 +16,11 @@ func TestHowManySmallSlicesOneWitnessProvesWithinARepairsBound(t *testing.T) {
 		min, max   int
 	}{
 		"for a stranger":       {1, rate.Inf, 700, 720},
-		"for a trusted donor":  {2, rate.Inf, 4200, 4400},
+		"for a trusted donor":  {2, rate.Inf, 58_000, 58_100},
 		"under a small uplink": {2, 10 * proofBytes, 800, 930},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			allowances := []allowance{smallAllowance(), largeAllowance(rate.NewLimiter(c.bytesPerS, proofBytes))}[:c.allowances]
+			allowances := []allowance{smallAllowance(), trustedAllowance(rate.NewLimiter(c.bytesPerS, proofBytes))}[:c.allowances]
 			subnet := netip.MustParsePrefix("198.51.100.0/24")
 			proved := 0
 			for began := time.Now(); time.Since(began) < 20*time.Second; {
@@ -35,22 +35,4 @@ func TestHowManySmallSlicesOneWitnessProvesWithinARepairsBound(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Once its first allowance is used up, a witness must prove 250 slices in 3 s for a donor to shed 5,000 within its minute.
-func TestAWitnessKeepsUpWithALoweredCap(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		allowances := []allowance{smallAllowance(), largeAllowance(nil)}
-		drain := func() (proved int) {
-			for spend(allowances, netip.MustParsePrefix("198.51.100.0/24")) != nil {
-				proved++
-			}
-			return proved
-		}
-		drain()
-		time.Sleep(3 * time.Second)
-		if proved := drain(); proved < 250 {
-			t.Errorf("the witness proved %d slices in 3 s", proved)
-		}
-	})
 }

@@ -58,7 +58,7 @@ type prover struct {
 	holdings store.Reader
 	node     Node
 	samples  *network.SubnetLimiter
-	// allowances are spent in turn. A donor gives the second only to those whom the operator trusts.
+	// allowances are spent in turn. The second is only for those whom the operator trusts.
 	allowances []allowance
 	readers    chan struct{}
 }
@@ -74,11 +74,11 @@ func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, node
 	p := &prover{
 		meta: meta, holdings: holdings, node: node,
 		samples:    network.NewSubnetLimiter(samplesPerS, sampleBurst),
-		allowances: []allowance{smallAllowance(), largeAllowance(node.Upload)},
+		allowances: []allowance{smallAllowance(), trustedAllowance(node.Upload)},
 		readers:    make(chan struct{}, maxReaders),
 	}
 	if host.Self().Role == wire.Seed {
-		p.allowances = p.allowances[1:]
+		p.allowances[0] = seedsAllowance(node.Upload)
 	}
 	host.Handle(network.Proof, p.serve)
 }
@@ -119,18 +119,17 @@ func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.M
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: true})
 		}
 		slice, ok := p.meta.Slice(spot.Ref)
-		justDropped := ok && !p.holdings.Durable(slice.Hash) && p.node.Dropped(slice.Hash)
-		if fromTracker && justDropped {
-			// This node has just dropped the slice, and the tracker sent its audit before it got the report of that. So the audit
-			// must not count as failed.
-			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: true})
+		// The tracker sent its audit before it got the report that this node has dropped the slice, so the audit must not count as failed.
+		// Damage that the audit itself finds drops a slice too, so after the reading only a deletion excuses it.
+		wasGoing := p.node.Deleting(slice.Hash) || (!p.holdings.Durable(slice.Hash) && p.node.Dropped(slice.Hash))
+		var made proof
+		err := store.ErrMissing
+		if ok && (!c.Keeper || p.keeps(c, slice)) {
+			made, err = p.prove(slice, spot.Offset)
 		}
-		if !ok || (c.Keeper && !p.keeps(c, slice)) {
-			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: unvouched()})
-		}
-		made, err := p.prove(slice, spot.Offset)
 		if err != nil {
-			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: unvouched()})
+			justDropped := (wasGoing || p.node.Deleting(slice.Hash)) && !p.holdings.Durable(slice.Hash)
+			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: unvouched() || (fromTracker && justDropped)})
 		}
 		messages = append(messages, made.messages(slice, spot)...)
 	}
