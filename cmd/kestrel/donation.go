@@ -207,7 +207,12 @@ func donateThroughServe(ctx context.Context, env *environment) (asked bool, _ er
 			return false, err
 		}
 	}
-	if asked, err := running.Change(ctx, volunteer.DonateSetting, given["disk"], false); !asked {
+	explain := time.AfterFunc(time.Second, func() {
+		env.note("Waiting up to %.0f minutes for the chats in progress to end.", volunteer.RepliesPatience.Minutes())
+	})
+	asked, err = running.Change(ctx, volunteer.DonateSetting, given["disk"], false)
+	explain.Stop()
+	if !asked {
 		return false, err
 	}
 	if err := awaitDonor(ctx, env); err != nil {

@@ -241,16 +241,28 @@ func (p *Process) apply(name, value string, force bool) (applied bool, _ error) 
 	return true, nil
 }
 
+// RepliesPatience is how long AwaitReplies waits. Chats that overlap might never leave a gap.
+const RepliesPatience = 5 * time.Minute
+
+var errStillChatting = errors.New("chats are still in progress, and this step would cut them off; try again when they have ended")
+
 // AwaitReplies waits until no chat is in progress, and the last one's client has had a moment to get the end of its reply.
 func (p *Process) AwaitReplies(ctx context.Context) error {
-	const moment = 200 * time.Millisecond
-	for wasIdle := false; ; {
+	return awaitIdle(ctx, func() bool {
 		p.mu.Lock()
-		chatter := p.chatter
-		p.mu.Unlock()
-		isIdle := chatter == nil || !chatter.IsChatting()
+		defer p.mu.Unlock()
+		return p.chatter == nil || !p.chatter.IsChatting()
+	})
+}
+
+func awaitIdle(ctx context.Context, idle func() bool) error {
+	const moment = 200 * time.Millisecond
+	ctx, cancel := context.WithTimeoutCause(ctx, RepliesPatience, errStillChatting)
+	defer cancel()
+	for wasIdle := false; ; {
+		isIdle := idle()
 		if (isIdle && wasIdle) || !ctxtime.Sleep(ctx, moment) {
-			return ctx.Err()
+			return context.Cause(ctx)
 		}
 		wasIdle = isIdle
 	}
