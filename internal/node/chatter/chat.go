@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -93,7 +94,8 @@ func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifes
 	endWait := c.waits.add(wait)
 	defer endWait()
 
-	trail := c.resolver.fingerprints.newTrail(asked, inventory.VersionOf(m.Hash()), req.Messages)
+	name, _, _ := strings.Cut(asked, "@")
+	trail := c.resolver.fingerprints.newTrail(name, inventory.VersionOf(m.Hash()), req.Messages)
 	reply.message.Role = "assistant"
 	reply.result, err = model.engine.Chat(ctx, req, func(piece engine.Piece) error {
 		model.pager.Token()

@@ -137,9 +137,9 @@ type trail struct {
 	hasCall bool
 }
 
-// newTrail returns the trail of the reply to some messages. A client that names a version needs none.
+// newTrail returns the trail of the reply to some messages. A client that names a version needs one too, since it may not next time.
 func (f *fingerprints) newTrail(model, version string, messages []engine.Message) *trail {
-	if namesVersion(model) || len(messages) == 0 {
+	if len(messages) == 0 {
 		return nil
 	}
 	return &trail{prints: f, version: version, turn: contexts(model, messages)[len(messages)]}

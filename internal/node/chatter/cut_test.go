@@ -48,3 +48,21 @@ func TestAfterAReplyIsCutToAnotherVersionsTheAnswerNamesTheVersionThatWroteIt(t 
 		t.Errorf("a conversation that names %s went on with %s", old, got)
 	}
 }
+
+func TestAConversationKeepsTheVersionThatItsClientHasNamed(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	n := s.StartChatter(node.Config{DataDir: t.TempDir()})
+	model := s.Model.Name()
+	pullWhole(t, n, model)
+	first, old := answer(t, n, model, 0, talk("moved"))
+	named, _ := answer(t, n, old, 0, talk("named"))
+	newest := replaceModel(t, s, n)
+	if _, got := answer(t, n, model, 0, talk("named", named, "go on")); got != old {
+		t.Errorf("a conversation that began with %s went on with %s", old, got)
+	}
+	second, _ := answer(t, n, newest, 0, talk("moved", first, "and you?"))
+	if _, got := answer(t, n, model, 0, talk("moved", first, "and you?", second, "go on")); got != newest {
+		t.Errorf("a conversation that was moved to %s went back to %s", newest, got)
+	}
+}
