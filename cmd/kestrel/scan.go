@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/caches"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -36,7 +37,7 @@ type scanned struct {
 
 func (s scanner) run(ctx context.Context, folders []string) (failures error) {
 	for _, folder := range folders {
-		if _, err := os.Stat(folder); err != nil {
+		if _, err := gguf.OnDrive(folder, os.Stat); err != nil {
 			return fmt.Errorf("--scan takes the folders to look in: %w", err)
 		}
 	}

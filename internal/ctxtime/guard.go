@@ -3,6 +3,7 @@ package ctxtime
 import (
 	"errors"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -12,7 +13,11 @@ var ErrStalled = errors.New("the drive does not answer")
 
 // A Guard bounds the wait for calls that nothing can cancel, such as reads of a network drive whose server is off. While one call is
 // overdue, later ones fail at once, so a dead drive costs one wait and few threads. The zero value is ready for concurrent use.
-type Guard struct{ overdue atomic.Int32 }
+type Guard struct {
+	overdue atomic.Int32
+	// Buffers, unless it is nil, keeps those of ReadAt for its later calls.
+	Buffers chan []byte
+}
 
 // Stalled reports whether a call is overdue.
 func (g *Guard) Stalled() bool { return g.overdue.Load() > 0 }
@@ -30,10 +35,14 @@ func Within[T any](g *Guard, limit time.Duration, call func() (T, error)) (none 
 		defer close(done)
 		result, err = call()
 	}()
-	select {
-	case <-done:
-		return result, err
-	case <-time.After(limit):
+	// The wait is in several parts, so that a process which is suspended loses only one of them.
+	const parts = 4
+	for range parts {
+		select {
+		case <-done:
+			return result, err
+		case <-time.After(limit / parts):
+		}
 	}
 	g.overdue.Add(1)
 	go func() {
@@ -44,4 +53,35 @@ func Within[T any](g *Guard, limit time.Duration, call func() (T, error)) (none 
 		}
 	}()
 	return none, ErrStalled
+}
+
+// ReadAt is like r.ReadAt, with a limit for each megabyte, so that a drive which is only slow does not run out of time.
+func (g *Guard) ReadAt(limit time.Duration, r io.ReaderAt, p []byte, offset int64) (n int, _ error) {
+	for piece := range slices.Chunk(p, 1<<20) {
+		at := offset + int64(n)
+		// A read that ends too late must not write into p.
+		var buffer []byte
+		select {
+		case buffer = <-g.Buffers:
+		default:
+		}
+		buffer = slices.Grow(buffer[:0], len(piece))[:len(piece)]
+		read, err := Within(g, limit, func() (int, error) { return r.ReadAt(buffer, at) })
+		n += copy(piece, buffer[:read])
+		if err != nil {
+			return n, err
+		}
+		select {
+		case g.Buffers <- buffer:
+		default:
+		}
+	}
+	return n, nil
+}
+
+// Close closes a file that was only read. That has a limit too, since it may ask the file's server.
+func (g *Guard) Close(limit time.Duration, file io.Closer) {
+	if _, err := Within(g, limit, func() (any, error) { return nil, file.Close() }); err != nil {
+		go file.Close()
+	}
 }

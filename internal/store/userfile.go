@@ -41,28 +41,12 @@ type userFile struct {
 	drive *userDrive
 }
 
-// ReadAt reads in pieces, so that a drive which is only slow does not run out of time.
-func (f userFile) ReadAt(p []byte, offset int64) (n int, _ error) {
-	for piece := range slices.Chunk(p, scanBytes) {
-		at := offset + int64(n)
-		data, err := ctxtime.Within(&f.drive.Guard, drivePatience, func() ([]byte, error) {
-			data := make([]byte, len(piece)) // A read that ends too late must not write into p.
-			read, err := f.File.ReadAt(data, at)
-			return data[:read], err
-		})
-		n += copy(piece, data)
-		if err != nil {
-			return n, err
-		}
-	}
-	return n, nil
+func (f userFile) ReadAt(p []byte, offset int64) (int, error) {
+	return f.drive.ReadAt(drivePatience, f.File, p, offset)
 }
 
-// Close has a time limit too, since closing a file may ask its server.
 func (f userFile) Close() error {
-	if _, err := ctxtime.Within(&f.drive.Guard, drivePatience, func() (any, error) { return nil, f.File.Close() }); err != nil {
-		go f.File.Close()
-	}
+	f.drive.Close(drivePatience, f.File)
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -44,28 +45,34 @@ type finder struct {
 }
 
 func (f *finder) isNew(path string) bool {
-	target, err := filepath.EvalSymlinks(path)
+	target, err := gguf.OnDrive(path, filepath.EvalSymlinks)
 	isNew := err == nil && !f.seen[target]
 	f.seen[target] = true
 	return isNew
 }
 
-func (f *finder) visit(ctx context.Context, path string) {
-	switch info, err := os.Stat(path); {
+// visit searches a path, and reports whether its drive has failed to answer.
+func (f *finder) visit(ctx context.Context, path string) (stalled bool) {
+	info, err := gguf.OnDrive(path, os.Stat)
+	switch {
 	case ctx.Err() != nil, errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		f.skipped(err)
 	case info.Mode().IsRegular():
 		f.visitFile(path)
 	case info.IsDir() && f.isNew(path):
-		items, err := os.ReadDir(path)
+		items, err := gguf.OnDrive(path, os.ReadDir)
 		if err != nil {
 			f.skipped(err)
 		}
 		for _, item := range items {
-			f.visit(ctx, filepath.Join(path, item.Name()))
+			// An item may be on a drive of its own, so the rest are given up only if the folder has stopped answering too.
+			if f.visit(ctx, filepath.Join(path, item.Name())) && f.visit(ctx, path) {
+				return true
+			}
 		}
 	}
+	return errors.Is(err, ctxtime.ErrStalled)
 }
 
 func (f *finder) visitFile(path string) {

@@ -5,10 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"strings"
-
-	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
 // When a model is split over several files, each file's metadata has these keys.
@@ -70,44 +67,6 @@ func openUnfinished(name string, open func(string) (Source, error)) (*File, erro
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return &File{Source: source, Header: h, Size: size}, nil
-}
-
-type localFile struct {
-	*os.File
-	opened fs.FileInfo
-	// changedNs is what durable.ChangeTimeNs returned when the file was opened.
-	changedNs int64
-}
-
-func (f localFile) Size() int64 { return f.opened.Size() }
-
-func (f localFile) CheckUnchanged() (conclusive bool, err error) {
-	now, err := os.Stat(f.Name())
-	if err != nil {
-		return false, err
-	}
-	replaced := !os.SameFile(now, f.opened)
-	written := now.Size() != f.opened.Size() || !now.ModTime().Equal(f.opened.ModTime()) || durable.ChangeTimeNs(f.File) != f.changedNs
-	if replaced || written {
-		return true, fmt.Errorf("%s changed while it was being read; is it still being written?", f.Name())
-	}
-	return true, nil
-}
-
-func openLocal(path string) (Source, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	info, err := f.Stat()
-	if err == nil && info.IsDir() {
-		err = fmt.Errorf("%s: %w", path, malformed("the path names a folder"))
-	}
-	if err != nil {
-		f.Close()
-		return nil, err
-	}
-	return localFile{f, info, durable.ChangeTimeNs(f)}, nil
 }
 
 // Model holds the open files of one model, in order. The first file has the model's metadata.

@@ -17,8 +17,8 @@ import (
 // also be the name that the parts have in common, as in FILE.gguf for FILE-00001-of-00002.gguf.
 func OpenWhatThereIs(path string) (Model, error) {
 	given, err := openUnfinished(path, openLocal)
-	if first := firstPartOf(path); errors.Is(err, fs.ErrNotExist) && first != "" {
-		given, err = openUnfinished(first, openLocal)
+	if errors.Is(err, fs.ErrNotExist) {
+		given, err = openUnfinished(cmp.Or(firstPartOf(path), path), openLocal)
 	}
 	if err != nil {
 		return nil, err
@@ -49,8 +49,10 @@ func OpenWhatThereIs(path string) (Model, error) {
 // OpenHeadless opens a model's files without reading their headers, so that they have no tensors. It takes a path as OpenWhatThereIs
 // does, and finds the other parts by their names.
 func OpenHeadless(path string) (model Model, err error) {
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+	if _, err := OnDrive(path, os.Stat); errors.Is(err, fs.ErrNotExist) {
 		path = cmp.Or(firstPartOf(path), path)
+	} else if err != nil {
+		return nil, err
 	}
 	names := []string{path}
 	var number, count int
@@ -74,7 +76,7 @@ func OpenHeadless(path string) (model Model, err error) {
 func firstPartOf(path string) (first string) {
 	dir, name := filepath.Split(strings.TrimSuffix(path, ".gguf"))
 	isFirst := regexp.MustCompile(`^-00001-of-\d{5}\.gguf$`)
-	entries, _ := os.ReadDir(filepath.Clean(dir)) // The caller reports that path itself is missing.
+	entries, _ := OnDrive(filepath.Clean(dir), os.ReadDir) // The caller reports that path itself is missing.
 	for _, entry := range entries {
 		if rest, ok := strings.CutPrefix(entry.Name(), name); !ok || !isFirst.MatchString(rest) {
 			continue

@@ -9,7 +9,9 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
@@ -28,9 +30,12 @@ func AbsPath(path string) (string, error) {
 		path = working + "/" + path
 	}
 	dir, name := filepath.Split(path)
-	dir, err := filepath.EvalSymlinks(dir)
+	dir, err := OnDrive(dir, filepath.EvalSymlinks)
 	return filepath.Join(dir, name), err
 }
+
+// syncPatience is how long the sync of one file may take. Gigabytes of a fresh copy may still be on their way to a slow drive.
+const syncPatience = 10 * time.Minute
 
 // Sync writes the model's local files, and their names, to the disk. A file that has just been
 // copied or downloaded would otherwise be lost in a power cut, although something now depends on it.
@@ -38,15 +43,17 @@ func AbsPath(path string) (string, error) {
 func (m Model) Sync() error {
 	for _, f := range m {
 		for _, path := range []string{f.Name(), filepath.Dir(f.Name())} {
-			opened, err := os.Open(path)
-			if err != nil {
-				continue
-			}
-			err = opened.Sync()
-			durable.DropCached(opened)
-			err = errors.Join(err, opened.Close())
+			_, err := ctxtime.Within(new(ctxtime.Guard), syncPatience, func() (any, error) {
+				opened, err := os.Open(path)
+				if err != nil {
+					return nil, err
+				}
+				err = opened.Sync()
+				durable.DropCached(opened)
+				return nil, errors.Join(err, opened.Close())
+			})
 			// Any other error means that the system does not sync what was opened only for reading.
-			if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
+			if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, ctxtime.ErrStalled) {
 				return fmt.Errorf("%s could not be written to its disk: %w", path, err)
 			}
 		}

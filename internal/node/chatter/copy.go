@@ -79,6 +79,10 @@ func (j *copyJob) take(ctx context.Context, from *foreignModel) (matched []int, 
 		return nil, err
 	}
 	defer release()
+	// The header may evict other weights, so it is fetched only for a copy that has room.
+	if err := c.fetcher.matchHeader(ctx, from); err != nil {
+		return nil, err
+	}
 	if j.dryRun {
 		matched, err = c.fetcher.eachMatch(ctx, from, allSlices(m), func(store.Link, []byte) error { return nil })
 	} else {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -34,6 +35,9 @@ func (c *Chatter) Import(ctx context.Context, model, path string) (inventory.Mod
 
 func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, err error) {
 	m := from.manifest
+	if err := c.fetcher.matchHeader(ctx, from); err != nil {
+		return nil, err
+	}
 	var mu sync.Mutex
 	var links []store.Link
 	matched, err = c.fetcher.eachMatch(ctx, from, allSlices(m), func(link store.Link, _ []byte) error {
@@ -160,6 +164,9 @@ func openUserFiles(path string) (gguf.Model, error) {
 		return files, nil
 	}
 	files.Close()
+	if errors.Is(err, ctxtime.ErrStalled) {
+		return nil, err
+	}
 	return gguf.OpenWhatThereIs(path)
 }
 
@@ -170,23 +177,6 @@ func (c *Chatter) importVersion(ctx context.Context, from *foreignModel, take ta
 	if from.mayBeUnfinishedMove() {
 		if err := c.checkMayTakeBack(from.files[0].Name()); err != nil {
 			return 0, err
-		}
-	}
-	if !from.hasPublishedHeader() {
-		header := make(map[int][]byte)
-		published, err := m.ReadHeaders(func(i int) (_ []byte, err error) {
-			header[i], err = c.fetcher.readSlice(ctx, m, i, nil)
-			return header[i], err
-		})
-		switch {
-		case err == nil:
-			if !from.mayBeUnfinishedMove() {
-				from.matchTensors(published)
-			}
-			from.header = header
-		case !from.hasPublishedSizes():
-			return 0, fmt.Errorf("the file %s is incomplete, or its header differs from that of the model %s, so the published header is needed, but it could not be fetched: %w",
-				from.files[0].Name(), m.Name(), err)
 		}
 	}
 	matched, err := take(ctx, from)
@@ -201,6 +191,30 @@ func (c *Chatter) importVersion(ctx context.Context, from *foreignModel, take ta
 		return ok
 	})
 	return len(rest), c.disk.verify(ctx, m, rest)
+}
+
+// matchHeader fetches the published header, unless the user's files have it, and finds its tensors in them.
+func (f *fetcher) matchHeader(ctx context.Context, from *foreignModel) error {
+	m := from.manifest
+	if from.hasPublishedHeader() {
+		return nil
+	}
+	header := make(map[int][]byte)
+	published, err := m.ReadHeaders(func(i int) (_ []byte, err error) {
+		header[i], err = f.readSlice(ctx, m, i, nil)
+		return header[i], err
+	})
+	switch {
+	case err == nil:
+		if !from.mayBeUnfinishedMove() {
+			from.matchTensors(published)
+		}
+		from.header = header
+	case !from.hasPublishedSizes():
+		return fmt.Errorf("the file %s is incomplete, or its header differs from that of the model %s, so the published header is needed, but it could not be fetched: %w",
+			from.files[0].Name(), m.Name(), err)
+	}
+	return nil
 }
 
 // eachMatch calls take, from several goroutines, for each of the given slices that the user's files have, and returns
