@@ -45,6 +45,8 @@ type draft struct {
 	everConfirmed uint64
 	// conflicts is as in CaughtUp.
 	conflicts []string
+	// undecided asks the operator about the conflicts that CatchUp cannot settle. Only a dry run goes on without the answers.
+	undecided error
 	// newSigner is the key that the draft's charter appoints, if that is not the parent's.
 	newSigner catalog.Signer
 	// before holds the writes that the catalogue depends on. They are made once it has been signed,
@@ -145,6 +147,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		d.noteWithdrawals(d.parent)
 		retire(&d.Catalog, d.parent.Models...)
 		d.HeldBack = nil // The folder's own catalogue is never an interim one.
+		d.HeldBackNames = nil
 		d.HeldBackAfter = 0
 		signed, err := d.sign()
 		if err != nil {

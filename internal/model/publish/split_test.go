@@ -2,10 +2,10 @@ package publish
 
 import (
 	"errors"
+	"os"
+	"slices"
 	"strings"
 	"testing"
-
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
 func TestKeepingTheSwarmsSideLiftsNoBanOfASplitSwarm(t *testing.T) {
@@ -23,16 +23,36 @@ func TestKeepingTheSwarmsSideLiftsNoBanOfASplitSwarm(t *testing.T) {
 }
 
 func TestARotationDoesNotRetireAKeyThatTheFolderNeverHad(t *testing.T) {
-	swarm := newFolder(t)
-	f := backUp(t, swarm)
-	check(t, swarm.RotateKey())
-	move(t, f, 1)
-	check(t, inTouch(f).RotateKey())
-	var err error
-	if must(f.Catalog()).Retires(must(swarm.Catalog()).Charter) {
-		err = errors.New("the swarm's key is retired")
+	for moves, keep := range map[int]Side{1: Unchosen, 3: Mine} {
+		swarm := newFolder(t)
+		f, old := backUp(t, swarm), must(swarm.Catalog())
+		check(t, swarm.RotateKey(), swarm.Ban(nil, networks("10.0.0.0/8")))
+		move(t, f, moves)
+		check(t, inTouch(f).RotateKey())
+		if c := must(f.Catalog()); c.Retires(must(swarm.Catalog()).Charter) || !c.Retires(old.Charter) {
+			t.Fatal("the swarm's key is retired, or the folder's former one is not")
+		}
+		f = hearing(f, swarm)
+		if err := f.CheckCurrent(); !errors.Is(err, ErrBehind) {
+			t.Errorf("a change gives %v", err)
+		}
+		must(f.CatchUp(keep, false))
+		c := must(f.Catalog())
+		if dismissed := keep == Mine; c.Retires(must(swarm.Catalog()).Charter) != dismissed || (len(c.BannedNetworks) == 0) != dismissed || !c.Retires(old.Charter) {
+			t.Errorf("keeping %q gives the charter %+v, and %q", keep, c.Charter, facts(c))
+		}
 	}
-	knownbug.Shows(t, "rotation-retires-a-newer-key-with-no-theft", err, "key is retired")
+}
+
+func TestAKeyIsRetiredAlthoughTheHistoryThatShowedItIsLost(t *testing.T) {
+	f := newFolder(t)
+	first := must(f.Catalog()).Charter
+	check(t, inTouch(f).RotateKey())
+	second := must(f.Catalog()).Charter
+	check(t, f.RotateKey(), os.RemoveAll(f.path(historyDir)), inTouch(f).RotateKey())
+	if c := must(f.Catalog()); !c.Retires(first) || !c.Retires(second) {
+		t.Errorf("the charter is %+v", c.Charter)
+	}
 }
 
 func TestABackupFromBeforeATheftCatchesUpWithASplitSwarm(t *testing.T) {
@@ -41,15 +61,30 @@ func TestABackupFromBeforeATheftCatchesUpWithASplitSwarm(t *testing.T) {
 	check(t, swarm.RotateStolenKey())
 	rolledBack := backUp(t, swarm)
 	check(t, swarm.Ban(nil, networks("10.0.0.0/8")), swarm.Ban(nil, networks("12.0.0.0/8")), rolledBack.Ban(nil, networks("11.0.0.0/8")))
-	done, err := hearing(f, rolledBack, swarm).CatchUp(Swarms, false)
-	check(t, err)
-	wantConflict(t, done, "- ban of 11.0.0.0/8")
-	c := must(f.Catalog())
-	if !c.Follows(must(swarm.Catalog())) || !c.Follows(must(rolledBack.Catalog())) || len(c.BannedNetworks) < 2 {
-		t.Errorf("some nodes would refuse the result, or it lacks the longer side's bans: %q", facts(c))
+	_, refusal := hearing(f, rolledBack, swarm).CatchUp(Swarms, false)
+	for kept, lost := range map[*Folder]string{swarm: "- ban of 11.0.0.0/8", rolledBack: "- ban of 12.0.0.0/8"} {
+		side := must(kept.Catalog())
+		if refusal == nil || !strings.Contains(refusal.Error(), "`kestrel catch-up --keep "+side.Stamp().String()+"`") {
+			t.Fatalf("with no side named, catching up gives %v", refusal)
+		}
+		restored := hearing(backUp(t, f), rolledBack, swarm)
+		for _, dryRun := range []bool{true, false} {
+			wantConflict(t, must(restored.CatchUp(Side(side.Stamp().String()), dryRun)), lost)
+		}
+		c := must(restored.Catalog())
+		if !c.Follows(must(swarm.Catalog())) || !c.Follows(must(rolledBack.Catalog())) || !slices.Equal(c.BannedNetworks, side.BannedNetworks) {
+			t.Errorf("some nodes would refuse the result, or it lacks the named side's bans: %q", facts(c))
+		}
+		check(t, restored.Ban(nil, networks("10.0.0.0/8", "11.0.0.0/8", "12.0.0.0/8")))
 	}
-	if len(c.BannedNetworks) < 3 {
-		err = errors.New("the shorter side's ban is lifted")
+}
+
+func TestASideThatLacksATheftCannotBeNamed(t *testing.T) {
+	swarm := newFolder(t)
+	f, thief := backUp(t, swarm), backUp(t, swarm)
+	check(t, swarm.RotateStolenKey())
+	move(t, thief, 2)
+	if _, err := hearing(f, thief, swarm).CatchUp(Side(must(thief.Catalog()).Stamp().String()), false); err == nil {
+		t.Error("the stolen key's side is kept")
 	}
-	knownbug.Shows(t, "split-after-a-theft-loses-one-side", err, "ban is lifted")
 }

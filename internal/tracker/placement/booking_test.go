@@ -135,3 +135,93 @@ func TestASlowDonorWithMostOfTheRoomHoldsUpOtherRepairsOnlyBriefly(t *testing.T)
 		w.pass(time.Second)
 	}
 }
+
+// obeyWithNoAnchor runs until no more orders come, among donors that can delete no retired slice. One that needs such room fails
+// its order, and offers the room no longer.
+func (w *world) obeyWithNoAnchor() {
+	for quiet := 0; quiet < 5; quiet++ {
+		for _, o := range w.plan() {
+			quiet = 0
+			vitals := o.Donor.Vitals
+			if vitals.FreeBytes -= vitals.ObsoleteBytes; vitals.FreeBytes >= sliceBytes {
+				w.obey([]placement.Order{o})
+				continue
+			}
+			vitals.ObsoleteBytes = 0
+			w.Report(o.Donor, &wire.Report{Vitals: vitals}, w.now)
+			w.fail(o)
+		}
+		w.pass(time.Second)
+	}
+}
+
+// Two of the donors that stay have most of the empty room, and all of them offer that of a retired model.
+func TestARepairThatFitsInEmptyRoomNeedsNoneOfARetiredModels(t *testing.T) {
+	for _, deaths := range []int{1, 4} {
+		var stranded []uint64
+		fitted := 0
+		for seed := range *drawn {
+			r := rand.New(rand.NewPCG(seed, 9))
+			w := newWorld(t, seed)
+			w.planner.Policy.KeepsSurplus = true
+			donors := w.donors(15, 30, dialable)
+			w.publish(120)
+			w.settle()
+			for _, p := range donors[:deaths] {
+				w.Leave(p)
+			}
+			for i, p := range donors[deaths:] {
+				p.DiskBytes = 300 * sliceBytes
+				p.FreeBytes = r.Int64N(3) * sliceBytes
+				if i < 2 {
+					p.FreeBytes = 80 * sliceBytes
+				}
+			}
+			if !w.repairFits() {
+				continue
+			}
+			fitted++
+			for _, p := range donors[deaths:] {
+				p.ObsoleteBytes = 30 * sliceBytes
+				p.FreeBytes += p.ObsoleteBytes
+			}
+			if w.obeyWithNoAnchor(); w.shortfall() != nil {
+				stranded = append(stranded, seed)
+			}
+		}
+		if len(stranded) > 0 || fitted == 0 {
+			t.Errorf("after %d deaths, %d of %d swarms leave room stranded, with seeds %v", deaths, len(stranded), fitted, stranded)
+		}
+	}
+}
+
+// The second model's third copies fit only on the small donor, so the first model's repairs are all booked on the two large ones.
+func TestALastCopyDoesNotWaitLongForTheDonorsThatAreBookedForIt(t *testing.T) {
+	for name, c := range map[string]struct{ endangered, seconds int }{"slow donors": {20, 5}, "a long queue": {200, 1}} {
+		w := newWorld(t, 1)
+		w.planner.Policy.KeepsSurplus = true
+		first, second := w.publish(c.endangered), w.publish(100)
+		large := w.donors(2, 400, dialable)
+		dying := w.donors(2, 400, dialable)
+		for _, p := range append(w.donors(1, c.endangered, dialable), dying...) {
+			w.tell(p, wire.News{Model: first.Name, Held: first.All()})
+		}
+		for _, p := range append(large, dying[0]) {
+			w.tell(p, wire.News{Model: second.Name, Held: second.All()})
+		}
+		small := w.donors(1, 100, dialable)[0]
+		for _, p := range dying {
+			w.Leave(p)
+		}
+		helps := false
+		for range c.seconds {
+			orders := slices.DeleteFunc(w.plan(), func(o placement.Order) bool { return o.Donor != small })
+			helps = helps || slices.ContainsFunc(orders, func(o placement.Order) bool { return o.Slice.Ref().Model == first.Name })
+			w.obey(orders)
+			w.pass(time.Second)
+		}
+		if !helps {
+			t.Errorf("beside %s, the small donor fetches only third copies", name)
+		}
+	}
+}
