@@ -97,3 +97,23 @@ func TestARestoreCastsDoubtOnAVersionThatWasAlreadyReplaced(t *testing.T) {
 	u.restart()
 	expectDoubt(t, u.Chatter, u.model, talk("one", reply, "go on"), old, newest)
 }
+
+func TestARestoreCastsDoubtOnAnotherSwarmsModel(t *testing.T) {
+	t.Parallel()
+	first := nodetest.New(t)
+	second := nodetest.New(t)
+	other := replaceModel(t, second, second.StartChatter(node.Config{}))
+	u := newUser(t, first, node.Config{})
+	answer(t, u.Chatter, u.model, 0, talk("earlier"))
+	u.Close()
+	backup := t.TempDir()
+	must(0, os.CopyFS(backup, os.DirFS(u.cfg.DataDir)))(t)
+	u.restart()
+	reply, _ := answer(t, u.Chatter, u.model, 0, talk("one"))
+	u.cfg.DataDir = backup
+	u.swarm = second
+	for range 2 {
+		u.restart()
+		expectDoubt(t, u.Chatter, u.model, talk("one", reply, "go on"), other)
+	}
+}

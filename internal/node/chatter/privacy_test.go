@@ -114,3 +114,19 @@ func TestWhatIsEvictedShowsNothingOfASecretChat(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyAfterAnOfflineChatBeginsNoPrivacy(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, nodetest.New(t), node.Config{})
+	u.pull(u.model)
+	_, file := u.publishOther("other", 1)
+	must(u.Import(t.Context(), "other", file))(t)
+	u.cfg.Offline = true
+	u.cfg.Paused = "offline"
+	u.restart()
+	must(0, u.chat(u.model, "hi"))(t)
+	must(u.Copy(t.Context(), "other", file))(t)
+	if node.MayBePrivate(u.cfg.DataDir) {
+		t.Error("the machine is private")
+	}
+}
