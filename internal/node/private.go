@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -122,18 +121,22 @@ func (l *publicList) keepMarked() {
 
 // offlinePrivacy makes an offline chatter private for later starts, if its chats add slices to the store.
 type offlinePrivacy struct {
-	dir     string
-	chatted *atomic.Bool
+	dir       string
+	volunteer *Volunteer
 	// list is nil until the first such slice.
 	list *publicList
 }
 
-// strike is like publicList.strike, but lets slices pass until the first chat.
+// strike is like publicList.strike, but lets slices pass until the first chat. An import begins no privacy, since its
+// file decides which slices it adds.
 func (o *offlinePrivacy) strike(slice manifest.Hash) error {
-	if !o.chatted.Load() {
+	if !o.volunteer.chatted.Load() {
 		return nil
 	}
 	if o.list == nil {
+		if o.volunteer.store.Imports.IsCopying(slice) {
+			return nil
+		}
 		if _, err := settlePrivacy(o.dir, true); err != nil {
 			return err
 		}

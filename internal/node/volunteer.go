@@ -38,7 +38,7 @@ func startVolunteer(n *Node) (*Volunteer, error) {
 			opts.OrderFile = "" // The order would show which experts the latest chats have used.
 			opts.BeforeAdd = readPublicList(n.cfg.DataDir).strike
 		} else if n.cfg.Offline {
-			opts.BeforeAdd = (&offlinePrivacy{dir: n.cfg.DataDir, chatted: &v.chatted}).strike
+			opts.BeforeAdd = (&offlinePrivacy{dir: n.cfg.DataDir, volunteer: v}).strike
 		} else {
 			opts.MayTakeIn = func() bool { return !MayBePrivate(n.cfg.DataDir) }
 		}

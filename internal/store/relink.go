@@ -275,6 +275,13 @@ func (im *Imports) Copy(slice manifest.Slice, data []byte) error {
 	return s.Add(slice, data)
 }
 
+// IsCopying reports whether Copy is storing a slice.
+func (im *Imports) IsCopying(h manifest.Hash) bool {
+	im.store.mu.Lock()
+	defer im.store.mu.Unlock()
+	return im.copying[h] > 0
+}
+
 // HasOrIsCopying is like Has, but is also true while Copy is replacing a slice's link with a file.
 func (im *Imports) HasOrIsCopying(h manifest.Hash) bool {
 	s := im.store

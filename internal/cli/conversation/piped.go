@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"syscall"
 	"time"
@@ -63,6 +64,9 @@ func (c *Conversation) ReadPiped(ctx context.Context) (string, error) {
 	return decode(text)
 }
 
+// wideLetter matches an ASCII character amid UTF-16 or UTF-32, which would pass for UTF-8. A log may have other zero bytes.
+var wideLetter = regexp.MustCompile(`\x00[^\x00]\x00`)
+
 // decode returns the text of a file. It is in UTF-8, unless a byte order mark says that it is in UTF-16.
 func decode(file []byte) (string, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), file)
@@ -74,7 +78,7 @@ func decode(file []byte) (string, error) {
 	number := 0
 	for line := range strings.Lines(whole) {
 		number++
-		if !utf8.ValidString(line) || strings.Contains(line, "\x00") {
+		if !utf8.ValidString(line) || wideLetter.MatchString(line) {
 			return "", fmt.Errorf("line %d of standard input is not text in UTF-8; save the file as plain text in that encoding, or convert it with a tool such as iconv or pdftotext", number)
 		}
 	}

@@ -14,6 +14,7 @@ func TestAPipedFileIsReadAsTextOrRefused(t *testing.T) {
 		"\xef\xbb\xbfcafé":                "café",
 		"\xff\xfec\x00a\x00f\x00\xe9\x00": "café",
 		"\xfe\xff\x00c\x00a\x00f\x00\xe9": "café",
+		"before\n\x00\x00after":           "before\n\x00\x00after",
 		"caf\xc3":                         "caf\uFFFD",
 	} {
 		if got, err := read(file); got != want || err != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 )
@@ -27,6 +28,10 @@ const gapDoubt = 7 * 24 * time.Hour
 // gives the anchor's name and the time at which the system created it. No program that restores the anchor can put that time back.
 // A second line gives the size of the record of replies, which a backup may have copied at an earlier moment than the mark.
 type continuityMark string
+
+func continuityOf(swarmDir string) continuityMark {
+	return continuityMark(filepath.Join(swarmDir, swarmdir.Continuity))
+}
 
 func (dir continuityMark) path() string { return filepath.Join(string(dir), "latest") }
 
@@ -124,21 +129,20 @@ func (f *fingerprints) renewContinuityLocked() {
 	}
 }
 
-// noticeGap marks as unrecorded the versions that may have given replies which the record lacks. It must be called before any chat.
-func (r resolver) noticeGap() {
-	mark := continuityMark(filepath.Join(r.cfg.SwarmDir, swarmdir.Continuity))
+// noticeGap marks as unrecorded the versions that may have given replies which the record lacks. It must be called before the record is used.
+func (f *fingerprints) noticeGap(mark continuityMark, models []*manifest.Manifest) {
 	exists, isIntact := mark.check()
-	_, err := os.Stat(r.fingerprints.dir)
+	_, err := os.Stat(f.dir)
 	keptNoRecord := !exists && errors.Is(err, fs.ErrNotExist)
 	if keptNoRecord || (exists && !isIntact) {
-		for _, m := range r.cfg.Metadata.All() {
-			r.fingerprints.unrecorded.doubtUntil(inventory.VersionOf(m.Hash()), time.Now().Add(gapDoubt))
+		for _, m := range models {
+			f.unrecorded.doubtUntil(inventory.VersionOf(m.Hash()), time.Now().Add(gapDoubt))
 		}
 	}
-	if len(r.fingerprints.unrecorded.unsaved) > 0 {
+	if len(f.unrecorded.unsaved) > 0 {
 		return // The next start must find the gap again.
 	}
-	r.fingerprints.continuity = mark
+	f.continuity = mark
 	if !isIntact {
 		mark.renew()
 	}

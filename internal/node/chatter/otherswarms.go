@@ -19,8 +19,8 @@ type record struct {
 	versions []string
 }
 
-// readOtherSwarms returns the records of the swarms that this machine is not in just now, by the name of the model. They are
-// only read, and cannot change while the chatter has its folder locked.
+// readOtherSwarms returns the records of the swarms that this machine is not in just now, by the name of the model. No
+// reply is added to them while the chatter has its folder locked.
 func readOtherSwarms(cfg *Config) map[string][]record {
 	byName := make(map[string][]record)
 	for _, root := range swarmdir.Swarms(cfg.DataDir, cfg.Metadata.Catalog().Root) {
@@ -29,10 +29,14 @@ func readOtherSwarms(cfg *Config) map[string][]record {
 			continue
 		}
 		versions := make(map[string][]string)
-		for _, m := range swarmdir.Manifests(cfg.DataDir, root) {
+		models := swarmdir.Manifests(cfg.DataDir, root)
+		for _, m := range models {
 			versions[m.Name()] = append(versions[m.Name()], inventory.VersionOf(m.Hash()))
 		}
 		prints := newFingerprints(filepath.Join(dir, swarmdir.Replies), false, cfg.Log)
+		if isMarked, _ := continuityOf(dir).check(); isMarked {
+			prints.noticeGap(continuityOf(dir), models)
+		}
 		for name := range versions {
 			byName[name] = append(byName[name], record{prints, versions[name]})
 		}
