@@ -20,5 +20,5 @@ Only the last was built, as `aside` in `internal/engine/llama/child`.
 
 - **The 10 ms matter.** Turns go by time spent, and a command that has been away starts level with the others. One that stepped aside for every token under a grammar would get one token for each layer of another chat's prompt.
 - **Abandoned work takes a core.** While four such calls run, requests with a grammar [wait briefly for a new process](bugs/cancelled-schemas-shut-out-others.md). If the process has had no command for 15 s and one still runs, it exits, and the next chat starts another.
-- **The heap is shared now.** A template may add 256 MB to it. But another chat may park gigabytes meanwhile, so what chats announce is left out, and garbage is collected before the verdict. [Only a template that has made much itself](bugs/large-request-fails-anothers-template.md) is blamed.
+- **The heap is shared now.** A template may add 256 MB to it. But another chat may park gigabytes meanwhile, so what chats announce is left out, and garbage is collected before the verdict. [Only a template that has made much itself](bugs/large-request-fails-anothers-template.md) is blamed, unless the heap grows by 1 GB. Either way it [runs once more](bugs/large-schemas-fail-anothers-template-again.md) before it fails.
 - **Not bounded:** the memory that one step of a grammar takes inside llama.cpp. It grows slowly, because the time goes in comparing readings: a step that ran for about 25 s under an ambiguous, recursive schema added 17 MB.

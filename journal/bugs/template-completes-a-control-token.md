@@ -15,6 +15,6 @@ A BPE prompt is cut at each break, and its parts are tokenized separately. Sente
 **Not chosen.** The interpreter could report each change of case, as it does deletions. But it cannot tell a user's `[inst]` from the template's own `'[inst]' | upper`.
 Breaking every text that is part of a token fails too: `object` is part of Qwen's `<|object_ref_start|>`, and templates compare a schema's type with that word. So plain words stay whole, unless brackets alone complete them. That at first left out the slash, and Nemotron 3 writes a key as `</KEY>`.
 
-**Cost.** One more pass over the prompt. A template that sets out to make tokens from a message, as by replacing `<image>`, still can. So can one that puts a client's plain word between `<|` and `|>`.
+**Cost.** One more pass over the prompt. A template that sets out to make tokens from a message, as by replacing `<image>`, still can. So could [one that puts a client's plain word between `<|` and `|>`](word-between-bars-becomes-a-token.md).
 
 **Test.** `TestNoTextOfARequestAddsAControlTokenOrLeavesAMark`, of whose 19 families eight failed before, and `TestTextThatFormsNoTokenIsNotBroken`.

@@ -29,6 +29,8 @@ Both have a new key, an empty folder, the same swarm and the same bytes. Any pro
 | Keep the record of replies in the swarm | The key that says whose record it is went with the folder. A record that anybody can search lets members confirm a guess at a conversation |
 | Keep a copy elsewhere on the machine | A container without a volume, or a new disk, loses that too |
 | Set a cookie | It helps only clients that keep cookies, and names the client, not one of its conversations |
+| Require 2 only of examples that no model wrote, and test the history against the old weights | A sampled or edited reply can be any text, so a real conversation fails that test too. And the swarm may have deleted those weights |
+| Have trackers remember which addresses fetched the old version | The first machine may come back with another address, and the second may share one with it. A chat from an imported file fetches nothing |
 | Refuse unknown histories for a week after a replacement | That breaks 2 for a week, and 1 afterwards |
 
 The same proof covers every machine whose disk shows no trace of the conversation: one whose data folder was read-only while it answered, and one that was rolled back to a snapshot. Where a trace is left, [Kestrel refuses the turn](../gaps-in-the-record.md).

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
 // longQuotations are replies that show a call at CALL, and close the quotation some way after it.
@@ -121,4 +122,16 @@ func TestADoubtfulOpeningCountsBeforeACutCallAmidALine(t *testing.T) {
 			t.Errorf("the call after %q was made", opening)
 		}
 	}
+}
+
+func TestALimitMakesNoCallOfADoubtfulQuotation(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	cut := "It says: '10 steps: run\n" + taggedCalls()[qwen3] + "\nand"
+	realModel(qwen3).expectFailure(t, req, cut+" go on'. No.", errUnclearCall)
+	p := begin(t, qwen3, req).Parser
+	var err error
+	if got := parseTokens(p, tokensOf(p, cut, 1), true); got.Calls != nil {
+		err = errors.New("the call was made")
+	}
+	knownbug.Shows(t, "cut-doubtful-quotation-makes-the-call", err, "the call was made")
 }

@@ -149,6 +149,7 @@ func TestRareConstructsRenderAsInPythonOrAreRefused(t *testing.T) {
 		`{% for n in [1] %}{{ loop is iterable }}{% endfor %}`, `{% for n in [1] %}{{ loop.cycle is defined }}{% endfor %}`,
 		`{{ {}.items() is sequence }}`, `{{ {'a': 1, 'b': 1}.keys() == {'b': 1, 'a': 1}.keys() }}`,
 		`{% macro f() %}{{ kwargs }}{{ varargs }}{% endmacro %}{{ f() }}`,
+		`{{ [].copy is defined }}`, `{{ 'a'.isprintable is defined }}`, `{{ 'a'.isidentifier is defined }}`,
 		`{{ '1_000' | int }}`, `{{ '0x1p4' | float }}`, `{{ '٣' | int }}`, `{{ '<' | e | e }}`, `{{ '<' | safe | e }}`,
 	} {
 		trials = append(trials, trial{source, sampleVariables})

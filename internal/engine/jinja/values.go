@@ -276,14 +276,16 @@ func hasMethod(object any, name string) bool {
 	switch object.(type) {
 	case *dict:
 		methods = " items keys values get copy "
-	case *list, tuple:
+	case *list:
+		methods = " copy count index "
+	case tuple:
 		methods = " count index "
 	case *loop:
 		methods = " cycle changed "
 	case string:
 		methods = " capitalize casefold center count encode endswith expandtabs find format index isalnum isalpha isascii isdecimal isdigit" +
 			" islower isnumeric isspace istitle isupper join ljust lower lstrip partition removeprefix removesuffix replace rfind rindex" +
-			" rjust rpartition rsplit rstrip split splitlines startswith strip swapcase title translate upper zfill "
+			" rjust rpartition rsplit rstrip split splitlines startswith strip swapcase title translate upper zfill format_map isidentifier isprintable maketrans "
 	}
 	return strings.Contains(methods, " "+name+" ")
 }
