@@ -10,14 +10,15 @@ Shedding, handing on, making way and forcing each had a sort of their own. Outsi
 
 | key | first | last |
 |---|---|---|
-| what may be lost | nothing, since an import doubles the file; then a discarded slice; one that keeps a sure source; one that three donors of higher rank have; one whose origin has proved others of its version; one that a donor of higher rank has, or any three; one that any donor has; one whose source is only presumed | a last copy |
+| what may be lost | nothing, since an import doubles the file; then a discarded slice; one that keeps a sure source; one that three donors of higher rank have; one whose origin has proved others of its version; one that any donor keeps; one that an unenrolled donor keeps; one that a donor has but may delete; one whose source is only presumed | a last copy |
 | what it is | a damaged file; a retired slice; a staged one; a released one | a mirrored one |
 | other donors, up to three | three | none |
-| those of them that outrank this donor | many | none |
+| undecided holders that outrank this donor | many | none |
+| other donors that outrank it | many | none |
 
 A source is sure if the deletion needs a proof anyway. The word of [one donor](bugs/force-takes-an-import-for-a-safe-copy.md) or [three](bugs/force-takes-three-imports-for-a-safe-copy.md) will not do, since it may be about imported files.
 
-The last key is what keeps donors apart. All donors rank a slice's holders alike, so its three highest give it up last, and no message passes between them. Where that is not enough, a donor looks each batch up again between its proofs and its deletion, and puts back a slice that has become scarcer.
+The last key is what keeps donors apart. All donors rank a slice's holders alike, so its three highest give it up last, and no message passes between them. Where that is not enough, a donor looks each batch up again between its proofs and its deletion, and puts back a slice that has become scarcer. A forced donor needs no proofs, so it [settles with the others by marks](bugs/donors-forced-together-lose-slices.md).
 
 ## What we tried, and guessed wrong
 

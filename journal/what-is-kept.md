@@ -58,4 +58,4 @@ About 1,200 lines were expected to go.
 The repeated guards were a line each. Most of the donor is the search for witnesses: whom to ask, how long to wait and when to try again. Shedding and making way now share one function that asks, but each keeps its own rounds, since an order waits for the one and nothing for the other.
 Named facts and nine new types cost more lines than that saved. About 60 of the lines after are for other changes: late anchors, mirrors and staged models.
 
-`leave --force` still deletes a stopped donor's files without a store, and so without a permit.
+`leave --force` still deletes a stopped donor's files without a store, and so without a permit. A permit would check nothing there: a forced one rests on no fact, and imported files are not among those that the command lists.

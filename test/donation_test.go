@@ -9,7 +9,10 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -170,4 +173,29 @@ func TestStartingToDonateKeepsAClosedPagesReply(t *testing.T) {
 	awaitPage(t, serving, "/ui/state", `"cap_bytes":100000`)
 	response, err = http.Get(serving.URL + "/ui/replies/one")
 	wantWords(t, fetch(t, response, err), "[DONE]")
+}
+
+func TestDonateEndsBesideChatsThatAlwaysOverlap(t *testing.T) {
+	t.Parallel()
+	m := newSwarm(t).volunteer()
+	serving := m.daemon("serve", "--token-time", "50ms")
+	var clients sync.WaitGroup
+	var replied, done atomic.Bool
+	defer clients.Wait()
+	defer done.Store(true)
+	for range 2 {
+		clients.Go(func() {
+			for ; !done.Load(); time.Sleep(10 * time.Millisecond) {
+				response, err := http.Post(serving.URL+"/v1/chat/completions", "application/json",
+					strings.NewReader(`{"model": "`+model+`", "max_tokens": 40, "messages": [{"role": "user", "content": "hi"}]}`))
+				if err == nil {
+					response.Body.Close()
+					replied.Store(true)
+				}
+			}
+		})
+	}
+	eventually(t, "a chat has ended", replied.Load)
+	m.run("donate", "--disk", "100kB")
+	awaitPage(t, serving, "/ui/state", `"cap_bytes":100000`)
 }

@@ -28,8 +28,8 @@ type donation struct {
 	replies *web.Replies
 	// earlierBytes returns the size of the copies that an earlier run has donated. It is for a run without a donor.
 	earlierBytes func() units.Bytes
-	// awaitReplies waits until closeNodes would end no chat. It is set before the page is served.
-	awaitReplies func(context.Context) error
+	// betweenReplies calls a function once closeNodes would end no chat. It is set before the page is served.
+	betweenReplies func(context.Context, func() error) error
 
 	mu sync.Mutex
 	// donor is the donor that is running, if any, and leaving means that it has been told to give its copies up.
@@ -137,10 +137,7 @@ func (d *donation) restart(size string) {
 
 // Start implements web.Donation.
 func (d *donation) Start(ctx context.Context, size string) error {
-	if err := d.awaitReplies(ctx); err != nil {
-		return err
-	}
-	return d.start(size, true)
+	return d.betweenReplies(ctx, func() error { return d.start(size, true) })
 }
 
 // UnservedBytes implements web.Donation.
@@ -156,12 +153,13 @@ func (d *donation) UnservedBytes() int64 {
 // Stop implements web.Donation. The donor leaves as one does that kestrel leave could not finish with, and so goes on
 // leaving after a restart.
 func (d *donation) Stop(ctx context.Context) error {
-	needsDonor := d.UnservedBytes() > 0
-	if needsDonor {
-		if err := d.awaitReplies(ctx); err != nil {
-			return err
-		}
+	if d.UnservedBytes() > 0 {
+		return d.betweenReplies(ctx, func() error { return d.stop(true) })
 	}
+	return d.stop(false)
+}
+
+func (d *donation) stop(needsDonor bool) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {

@@ -68,7 +68,7 @@ func serveVolunteer(ctx context.Context, env *environment, p *volunteer.Process,
 		return running()
 	}
 	mux := site(web.Volunteer(shown, p.Traffic), running)
-	env.donation.awaitReplies = p.AwaitReplies
+	env.donation.betweenReplies = p.BetweenReplies
 	web.Controls{
 		API: mux, Replies: env.donation.replies, Chatter: chatter,
 		Settings: func(ctx context.Context) (map[string]string, error) {

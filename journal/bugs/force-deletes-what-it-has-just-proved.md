@@ -8,10 +8,10 @@
 
 **Cause.** Each donor relied on the other. The forced one deleted on inventories that were 8 s old, and was the leaver's anchor meanwhile. The gap had always been there, but [our fix for imports](force-takes-an-import-for-a-safe-copy.md) lengthened it.
 
-**Fix.** From before its first question until its last deletion, a forced donor's proofs say that it is no anchor, as an import's do.
+**Fix.** A forced donor marks every slice as being deleted before its first question, and [vouches only for what fits](donors-forced-together-lose-slices.md).
 
-**Rejected on paper.** Marking every slice as being deleted, as other deletions do. Marked slices are left out of inventories too, so donors that were forced together would each take all of their copies for last ones, and delete blindly.
+**Tried.** At first its proofs called every copy imported, since marked slices were left out of inventories. That kept leavers safe, but not other forced donors.
 
-**Cost.** Others' deletions wait for the command to end. Donors that are forced at one moment can still lose a few slices, since only rank keeps them apart.
+**Cost.** Others' deletions wait for the command to end.
 
 **Test.** `TestADonorIsNoAnchorDuringAForcedDeletion`, and the script of this name.

@@ -1,6 +1,6 @@
 # `config disk --force` deleted last copies, and kept slices that unenrolled donors had
 
-**Fixed** for listed models.
+**Fixed.**
 
 **Found by** an outside test of evictions and forced caps.
 
@@ -10,6 +10,6 @@
 
 **Fix.** Where donors are enrolled, the forced donor makes an ordinary lookup for each slice that seems to be a last copy. If that names a donor that could not be asked, the slice goes after those that a donor has confirmed, and before the rest. A keeper that was asked and did not answer still counts for nothing.
 
-**Cost.** One more lookup for each 256 such slices. Donors do not report retired slices, so an unenrolled donor's copies of those are still overlooked.
+**Cost.** One more lookup for each 256 such slices. Retired slices were overlooked until [such donors were asked themselves](force-overlooks-unenrolled-donors-with-no-tracker.md).
 
 **Test.** `TestAForcedCapTakesWhatAnUnenrolledDonorHasBeforeALastCopy`, and the script of this name.

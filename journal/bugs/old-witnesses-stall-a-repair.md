@@ -9,6 +9,7 @@
 **Cause.** An older witness gives the same proof from its own file and from an import. So it is no anchor, and the eviction is refused.
 
 **Tried.** Trusting such proofs, as we did at first, lost a whole model when the import was deleted. Trusting them only three at a time would end this wait, but [three donors can import the same model](force-takes-three-imports-for-a-safe-copy.md), so we did not build that. A repair that waits loses nothing by itself.
+We then read 82c33128 for any answer that tells the two apart. Its proofs, by reference or by hash, are alike for both. The room that it reports to a tracker leaves imports out, but includes other swarms' slices, and would reach the evicting donor only as a tracker's word.
 
 **Meanwhile.** Start the seed, or upgrade the other donors.
 

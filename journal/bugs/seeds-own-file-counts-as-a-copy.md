@@ -12,6 +12,6 @@
 
 **Tried.** At first all donors shared one byte. Two that looked at once would both have yielded, and another swarm's seed would have hidden a real copy. `flock` is more portable, but an exclusive one would keep a seed that starts later from marking its own file.
 
-**Cost.** A donor keeps an imported file open while it lends it, so its drive cannot be unmounted meanwhile. Marks exist only on Linux, and only while their node runs: with the seed stopped, its file counts as the donor's.
+**Cost.** A donor keeps an imported file open while it lends it, so its drive cannot be unmounted meanwhile. Marks exist only on Linux, and only while their node runs: with the seed stopped, its file counts as the donor's. That is still one file for one copy, which the donor serves, and it yields again when the seed returns.
 
 **Test.** `TestOneFileIsOneCopyWhoeverHasIt`, and the script of this name.

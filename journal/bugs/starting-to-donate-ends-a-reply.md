@@ -11,6 +11,6 @@
 **Fix.** The request first waits until no chat is in progress. To refuse instead would have failed a command that works today.
 Our first fix counted only the chats that had loaded a model, and dropped the replies that wait for a closed page. A chat now counts from its start, and those replies outlast the restart.
 
-**Cost.** On a machine that never stops chatting, the command waits until it is interrupted. A request that arrives during the restart still fails, and a pull through `serve` must be run again.
+**Cost.** On a machine that never stopped chatting, [the command never ended](donate-beside-a-busy-serve-never-returns.md). A request that arrives during the restart still fails, and a pull through `serve` must be run again.
 
 **Test.** `TestStartingToDonateLetsAReplyEndAndLosesNoModel`, `TestAChatThatWaitsForItsManifestIsInProgress` and `TestStartingToDonateKeepsAClosedPagesReply`.

@@ -38,7 +38,9 @@ func (d Dir) CheckDonation(size, headroom units.Bytes) (available units.Bytes, _
 		return size, nil // Some network disks do not report their size, and the store copes with a full disk.
 	}
 	room := max(units.Bytes(freeBytes)+d.DonatedBytes()-headroom, 0)
-	if int64(size) > totalBytes {
+	// Owners have saved sizes that were checked only against the data folder's disk, and their donors must go on starting.
+	_, homeBytes, _ := store.DiskBytes(string(d)) // If that fails, the slices' disk alone decides.
+	if int64(size) > max(totalBytes, homeBytes) {
 		return 0, fmt.Errorf("--disk %s is more than the whole disk that holds %s, whose size is %s, and which has room for %s; give less, or choose another disk with --data",
 			size, folder, units.Bytes(totalBytes), room)
 	}

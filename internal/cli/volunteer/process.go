@@ -19,7 +19,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
 	"github.com/kestrel-commons/kestrel/internal/cli/maxprocs"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
-	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -179,10 +178,7 @@ func (p *Process) Status(context.Context) (control.Status, error) {
 // Change applies a setting at once, or returns false if the setting needs a restart. An empty value means the default.
 func (p *Process) Change(ctx context.Context, name, value string, force bool) (applied bool, _ error) {
 	if name == DonateSetting && p.cfg.Donate != nil {
-		err := p.AwaitReplies(ctx)
-		if err == nil {
-			err = p.cfg.Donate(value)
-		}
+		err := p.BetweenReplies(ctx, func() error { return p.cfg.Donate(value) })
 		return err == nil, err
 	}
 	applied, err := p.apply(name, value, force)
@@ -241,31 +237,36 @@ func (p *Process) apply(name, value string, force bool) (applied bool, _ error) 
 	return true, nil
 }
 
-// RepliesPatience is how long AwaitReplies waits. Chats that overlap might never leave a gap.
-const RepliesPatience = 5 * time.Minute
+// RepliesPatience is how long BetweenReplies waits. A client that has stopped reading could keep its reply in progress for ever.
+const RepliesPatience = 10 * time.Minute
 
-var errStillChatting = errors.New("chats are still in progress, and this step would cut them off; try again when they have ended")
+var errStillChatting = errors.New("a chat is still in progress, and this step would cut it off; try again when it has ended")
 
-// AwaitReplies waits until no chat is in progress, and the last one's client has had a moment to get the end of its reply.
-func (p *Process) AwaitReplies(ctx context.Context) error {
-	return awaitIdle(ctx, func() bool {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		return p.chatter == nil || !p.chatter.IsChatting()
-	})
+// BetweenReplies calls restart once no chat is in progress, and the last one's client has had a moment to get the end of its reply.
+// No other chat begins afterwards, unless restart fails.
+func (p *Process) BetweenReplies(ctx context.Context, restart func() error) error {
+	p.mu.Lock()
+	chatter := p.chatter
+	p.mu.Unlock()
+	if chatter == nil {
+		return restart()
+	}
+	return whileHeld(ctx, chatter.HoldChats, restart)
 }
 
-func awaitIdle(ctx context.Context, idle func() bool) error {
+func whileHeld(ctx context.Context, holdChats func(context.Context) (release func(), _ error), restart func() error) error {
 	const moment = 200 * time.Millisecond
 	ctx, cancel := context.WithTimeoutCause(ctx, RepliesPatience, errStillChatting)
 	defer cancel()
-	for wasIdle := false; ; {
-		isIdle := idle()
-		if (isIdle && wasIdle) || !ctxtime.Sleep(ctx, moment) {
-			return context.Cause(ctx)
-		}
-		wasIdle = isIdle
+	release, err := holdChats(ctx)
+	if err != nil {
+		return err
 	}
+	time.Sleep(moment)
+	if err = restart(); err != nil {
+		release()
+	}
+	return err
 }
 
 // LiveSettings returns the settings that Change applies at once.

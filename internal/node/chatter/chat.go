@@ -18,10 +18,13 @@ import (
 // Chat computes one reply with the named model, fetching whatever weights it needs, and passes the reply to out.
 // A conversation keeps the version of the model that it began with, and resolver.choose picks one for a new conversation.
 func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, out Callbacks) (engine.Result, error) {
-	c.models.asked.Add(1)
-	defer c.models.asked.Add(-1)
 	ctx, cancel := c.within(ctx)
 	defer cancel()
+	leave, err := c.gate.enter(ctx)
+	if err != nil {
+		return engine.Result{}, err
+	}
+	defer leave()
 	c.cfg.Store.Imports.Relink()
 	model, m, continued, err := c.resolver.settle(ctx, model, req.Messages)
 	if err != nil {

@@ -80,6 +80,7 @@ type Chatter struct {
 
 	models loadedModels
 	waits  waits
+	gate   chatGate
 	// planning lets one export at a time look at the disk's room and set its share aside.
 	planning     sync.Mutex
 	destinations destinations

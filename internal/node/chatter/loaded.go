@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,8 +41,6 @@ type loadedModels struct {
 	ramBytes  int64
 	keepAlive time.Duration
 	log       *slog.Logger
-	// asked counts the calls of Chat, which begin before they have a model, and end after they have released it.
-	asked atomic.Int32
 
 	mu sync.Mutex
 	// all lists the models, the one that was asked for longest ago first.
@@ -220,9 +217,6 @@ func (l *loadedModels) describe(m *manifest.Manifest) (r inventory.Running, load
 	}
 	return inventory.Running{Chats: model.chats, UnloadsAt: model.unloadsAt, Device: f.Device, ContextTokens: f.ContextTokens, MemoryBytes: f.MemoryBytes}, true
 }
-
-// IsChatting reports whether a chat is in progress.
-func (c *Chatter) IsChatting() bool { return c.models.asked.Load() > 0 }
 
 // whileUnloaded closes every engine and calls f, and lets no chat start until f has returned. It fails if a chat is in
 // progress with any model, since models may share slices.
