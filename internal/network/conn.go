@@ -161,6 +161,14 @@ func AwaitWindow(c Conn, deadline time.Time) error {
 	return nil
 }
 
+// FitWindow returns how many of n bytes of bulk data to write next. That is all of them, unless c is a datagram session with a small window.
+func FitWindow(c Conn, n int) int {
+	if plain, ok := c.(*conn); ok && plain.Datagrams() != nil {
+		return min(n, plain.Datagrams().PieceBytes())
+	}
+	return n
+}
+
 func (c *conn) Close() error {
 	c.release()
 	return c.Stream.Close()

@@ -33,13 +33,19 @@ func (o *outbox) sendInParts(raw []byte) error {
 	o.setAdded(added)
 	defer o.setAdded(nil)
 	var frame []byte
-	for part := range slices.Chunk(raw, batchBytes) {
-		if err := o.awaitTurn(len(part), added); err != nil {
-			return err
-		}
-		frame = wire.Append(frame[:0], &wire.ManifestPart{Raw: part})
-		if err := o.writeNow(frame); err != nil {
-			return err
+	for batch := range slices.Chunk(raw, batchBytes) {
+		// The rate limits are charged for a whole batch at once, since a small write would skip the operator's.
+		for unpaidBytes := len(batch); len(batch) > 0; unpaidBytes = 0 {
+			if err := o.awaitTurn(unpaidBytes, added); err != nil {
+				return err
+			}
+			// Nothing can overtake a part that has been written, and on a crowded line a whole batch takes many seconds.
+			n := network.FitWindow(o.session.conn, len(batch))
+			frame = wire.Append(frame[:0], &wire.ManifestPart{Raw: batch[:n]})
+			batch = batch[n:]
+			if err := o.writeNow(frame); err != nil {
+				return err
+			}
 		}
 	}
 	return o.send([]wire.Message{new(wire.Manifest)})
@@ -51,7 +57,7 @@ func (o *outbox) setAdded(added chan<- struct{}) {
 	o.added = added
 }
 
-// awaitTurn blocks until the path and the rate limits have room for a part. Meanwhile it sends the messages that may overtake.
+// awaitTurn blocks until the path has room, and the rate limits allow some bytes. Meanwhile it sends the messages that may overtake.
 func (o *outbox) awaitTurn(bytes int, added <-chan struct{}) error {
 	s := o.session
 	turn := make(chan error, 1)

@@ -188,7 +188,9 @@ func (c *Conn) handle(f *frame, number uint64) {
 	c.heard = now
 	c.timeouts = 0
 	c.in.written = max(c.in.written, f.end)
-	c.roundTrip.noteEcho(f.echo, now)
+	if c.roundTrip.noteEcho(f.echo, now) > maxQueueDelay {
+		c.out.endSlowStart()
+	}
 	if c.out.acknowledge(f.ack) || progressed {
 		c.due = time.Time{}
 	}
@@ -377,11 +379,20 @@ func (c *Conn) AwaitWindow(deadline time.Time) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.out.windowLimited() {
+		c.out.writerWaited = true
 		if err := c.wait(deadline); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// PieceBytes returns how much a writer of bulk data should write next. Whatever it writes later has to wait for that, and on
+// a crowded line a session may deliver only one segment in each round trip.
+func (c *Conn) PieceBytes() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(c.out.windowBytes/piecesPerWindow, c.out.segmentBytes)
 }
 
 // wait releases the lock until the session's state changes. It fails if the

@@ -10,7 +10,15 @@ import (
 const (
 	// firstWindowBytes is how much may be sent before any acknowledgement. It is enough for the answer to most lookups.
 	firstWindowBytes = 16 << 10
+	// smallWindowBytes is about six segments. After a timeout a window returns to that quickly, since with fewer
+	// in flight most losses would need another timeout.
+	smallWindowBytes = 7000
+	// piecesPerWindow is how many writes of bulk data fill the congestion window.
+	piecesPerWindow = 4
 
+	// maxQueueDelay is the delay that ends slow start, as in HyStart. A window that doubled until the
+	// first loss would leave many seconds of data to be sent again, if a crowd then came to share the line.
+	maxQueueDelay = 25 * time.Millisecond
 	// timeoutMargin is the least that a sender waits beyond a round trip.
 	timeoutMargin = 200 * time.Millisecond
 	// maxTimeout is the longest retransmission timeout. It is long enough that peers send a
@@ -28,20 +36,25 @@ type sender struct {
 	next  uint64
 
 	windowBytes int
-	// congested means that the receiver has reported a lost segment since the window was last reset.
-	congested bool
+	// thresholdBytes is the slow-start threshold, from which the window grows slowly. It is zero until the path is congested.
+	thresholdBytes int
 	// resendFirst means that the first unacknowledged segment is to be sent again.
 	resendFirst bool
+	// writerWaited means that the next write has had to wait for the window.
+	writerWaited bool
 }
 
 func (s *sender) end() uint64 { return s.acked + uint64(len(s.queue)) }
 
 func (s *sender) write(b []byte) {
-	// After an idle period the congestion window returns to its initial size, since the path may have changed.
-	if len(s.queue) == 0 {
+	// After an idle period the congestion window returns to its initial size, since the path may have changed. A writer
+	// whom a small window has held back was not idle, even if one acknowledgement has since emptied the queue.
+	heldBack := s.writerWaited && s.windowBytes < firstWindowBytes
+	if len(s.queue) == 0 && !heldBack {
 		s.windowBytes = firstWindowBytes
-		s.congested = false
+		s.thresholdBytes = 0
 	}
+	s.writerWaited = false
 	s.queue = append(s.queue, b...)
 }
 
@@ -89,19 +102,26 @@ func (s *sender) acknowledge(ack uint64) bool {
 	s.acked = ack
 	s.next = max(s.next, ack)
 	s.resendFirst = false
-	if s.congested {
+	if s.thresholdBytes > 0 && s.windowBytes >= s.thresholdBytes {
 		growth /= 8
 	}
-	s.windowBytes = min(s.windowBytes+growth, s.maxWindowBytes)
+	// A segment that fills a gap acknowledges much at once, which does not show that the path has room for as much.
+	s.windowBytes = min(s.windowBytes+growth, max(2*s.windowBytes, smallWindowBytes), s.maxWindowBytes)
 	return true
 }
 
-// fillGap retransmits the first unacknowledged segment, and shrinks the window as CUBIC does.
+// endSlowStart makes the window grow slowly from now on, because the path's queue is filling.
+func (s *sender) endSlowStart() { s.thresholdBytes = max(s.windowBytes, smallWindowBytes) }
+
+// reducedWindow returns the window that CUBIC would have after a loss.
+func (s *sender) reducedWindow() int { return max(s.windowBytes*7/10, s.segmentBytes) }
+
+// fillGap retransmits the first unacknowledged segment, and shrinks the window.
 func (s *sender) fillGap() {
 	if len(s.queue) > 0 {
 		s.resendFirst = true
-		s.congested = true
-		s.windowBytes = max(s.windowBytes*7/10, s.segmentBytes)
+		s.windowBytes = s.reducedWindow()
+		s.thresholdBytes = s.windowBytes
 	}
 }
 
@@ -109,8 +129,10 @@ func (s *sender) fillGap() {
 // tracker send much by asking for retransmissions.
 func (s *sender) rewind() {
 	s.next = s.acked
+	if s.windowBytes > s.segmentBytes {
+		s.thresholdBytes = max(s.reducedWindow(), smallWindowBytes)
+	}
 	s.windowBytes = s.segmentBytes
-	s.congested = false
 	s.resendFirst = false
 }
 
@@ -193,6 +215,7 @@ func (r *receiver) consume(n int) {
 // roundTrip estimates a session's round trip, as in RFC 6298. It times one packet at a time.
 type roundTrip struct {
 	mean, deviation time.Duration
+	least           time.Duration
 	// timed is the number of the packet that is being timed, or zero.
 	timed  uint64
 	sentAt time.Time
@@ -205,21 +228,26 @@ func (r *roundTrip) noteSent(number uint64, now time.Time) {
 	}
 }
 
-func (r *roundTrip) noteEcho(echo uint64, now time.Time) {
+// noteEcho returns how long the timed packet has waited in queues, if this echo shows that. Otherwise it returns zero.
+func (r *roundTrip) noteEcho(echo uint64, now time.Time) (queued time.Duration) {
 	if r.timed == 0 || echo < r.timed {
-		return
+		return 0
 	}
 	switch sample := now.Sub(r.sentAt); {
 	// The timed packet or its acknowledgement was lost, so there is no sample.
 	case echo > r.timed:
 	case r.mean == 0:
 		r.mean = sample
+		r.least = sample
 		r.deviation = sample / 2
 	default:
+		r.least = min(r.least, sample)
+		queued = sample - r.least
 		r.deviation += ((sample - r.mean).Abs() - r.deviation) / 4
 		r.mean += (sample - r.mean) / 8
 	}
 	r.timed = 0
+	return queued
 }
 
 // timeout returns the retransmission timeout, which doubles with each of the given number of timeouts in a row.
