@@ -32,8 +32,9 @@ func (env *environment) meterDownload() *limits.Download {
 	if runsNodes(env.cmd) {
 		given = env.node.limits
 	}
+	ledger := env.dir.PublishingTrafficFile()
 	// A flag holds until the same setting is changed.
-	return limits.NewDownload(env.dir.PublishingTrafficFile(), func() limits.Limits {
+	return limits.NewDownload(ledger, func() limits.Limits {
 		_, l, _ := env.nextSettings()
 		if l.MaxDownload == atStart.MaxDownload {
 			l.MaxDownload = given.MaxDownload
@@ -42,7 +43,7 @@ func (env *environment) meterDownload() *limits.Download {
 			l.MonthlyCap = given.MonthlyCap
 		}
 		return l
-	})
+	}, env.dir.OtherTrafficFiles(ledger)...)
 }
 
 // checkOnline refuses an operator's command while offline is set. Such a command does not go on without the network,

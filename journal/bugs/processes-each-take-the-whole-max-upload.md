@@ -11,6 +11,6 @@
 **Fix.** A process that sent over a tenth of its cap in the last second locks a file beside its count of traffic. Each process divides its cap by one more than the number of such locks that others hold.
 The same machine now sends 1.2 Mbit/s, with headers and control messages. Dividing among all running processes was simpler, but an idle tracker would then halve its seed.
 
-**Cost.** A second process overlaps the first for a second or two. One that uses little of its share, or is suspended while busy, still takes a whole share. Where locks do not work, each takes the whole cap, as before. `max-download` is still one process's.
+**Cost.** A second process overlaps the first for a second or two. One that uses little of its share, or is suspended while busy, still takes a whole share. Where locks do not work, each takes the whole cap, as before. [`max-download` followed later](processes-each-take-the-whole-max-download.md).
 
 **Test.** `TestAFoldersProcessesShareTheCapOnUpload`

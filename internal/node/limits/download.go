@@ -26,11 +26,22 @@ type Download struct {
 	// limits is what current returned at readAt.
 	limits Limits
 	readAt time.Time
+	down   sharedCap
+	// idle gives up this command's share of max-download once it has stopped reading.
+	idle *time.Timer
 }
 
-// NewDownload returns a Download that counts its bytes in the file at ledgerPath.
-func NewDownload(ledgerPath string, current func() Limits) *Download {
-	return &Download{path: ledgerPath, current: current, limiter: rate.NewLimiter(rate.Inf, httprange.PieceBytes), savedAt: time.Now()}
+// NewDownload returns a Download that counts its bytes in the file at ledgerPath. It shares max-download with the processes
+// that count in that file or in otherLedgers.
+func NewDownload(ledgerPath string, current func() Limits, otherLedgers ...string) *Download {
+	d := &Download{path: ledgerPath, current: current, limiter: rate.NewLimiter(rate.Inf, httprange.PieceBytes), savedAt: time.Now()}
+	d.down = newSharedCap("down", ledgerPath, otherLedgers, 0)
+	d.idle = time.AfterFunc(checkEvery, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.down.announce(false)
+	})
+	return d
 }
 
 // refresh takes up any change of the limits. The caller must hold d.mu.
@@ -40,7 +51,12 @@ func (d *Download) refresh() {
 	}
 	d.limits = d.current()
 	d.readAt = time.Now()
-	d.limiter.SetLimit(cmp.Or(rate.Limit(d.limits.MaxDownload), rate.Inf))
+	d.down.announce(d.limits.MaxDownload > 0)
+	d.down.countOthers(d.limits.MaxDownload)
+	bytesPerS := cmp.Or(rate.Limit(d.down.share(d.limits.MaxDownload)), rate.Inf)
+	d.limiter.SetLimit(bytesPerS)
+	pieceTime := time.Duration(httprange.PieceBytes / float64(bytesPerS) * float64(time.Second))
+	d.idle.Reset(2*checkEvery + pieceTime)
 }
 
 // Receive counts a piece of at most httprange.PieceBytes, and waits until more may be read. Under a monthly cap it fails if the count cannot be saved.

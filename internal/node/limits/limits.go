@@ -116,9 +116,7 @@ type Enforcer struct {
 	members []member
 	// othersBytes is this month's traffic in otherLedgers. It is read only while there is a monthly cap.
 	othersBytes int64
-	uplink      uplink
-	// otherUploaders is how many other processes share max-upload with this one just now.
-	otherUploaders int
+	up, down    sharedCap
 	// saveFailed means that the last attempt to save the ledger failed.
 	saveFailed bool
 	// reason says why the nodes are paused, or is empty if they are not.
@@ -136,7 +134,8 @@ func Open(ledgerPath string, l Limits, log *slog.Logger, otherLedgers ...string)
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	e := &Enforcer{path: ledgerPath, otherLedgers: otherLedgers, log: log, stop: stop, saved: book, limits: l, ledger: book, unreadable: err}
-	e.uplink = newUplink(ledgerPath, otherLedgers, book.SentBytes)
+	e.up = newSharedCap("up", ledgerPath, otherLedgers, book.SentBytes)
+	e.down = newSharedCap("down", ledgerPath, otherLedgers, book.ReceivedBytes)
 	if l.MonthlyCap > 0 {
 		// No traffic may begin before it is known that its count can be saved.
 		e.ledger.add(time.Now(), 0, 0)
@@ -152,7 +151,8 @@ func (e *Enforcer) Close() {
 	e.stop()
 	e.running.Wait()
 	e.check()
-	e.uplink.announce(false)
+	e.up.announce(false)
+	e.down.announce(false)
 	e.save()
 }
 
@@ -212,9 +212,8 @@ func (e *Enforcer) limit(cfg node.Config, role wire.Role) node.Config {
 // limitsFor returns the limits that now apply to a node in the given role. The caller must hold e.mu.
 func (e *Enforcer) limitsFor(role wire.Role) node.Limits {
 	l := e.limits.For(role, e.monthBytes())
-	if l.UpBytesPerS > 0 {
-		l.UpBytesPerS = max(l.UpBytesPerS/int64(1+e.otherUploaders), 1)
-	}
+	l.UpBytesPerS = e.up.share(e.limits.MaxUpload)
+	l.DownBytesPerS = e.down.share(e.limits.MaxDownload)
 	return l
 }
 
@@ -263,9 +262,9 @@ func (e *Enforcer) check() (changed bool) {
 		m.receivedBytes = receivedBytes
 	}
 
-	otherUploaders := e.uplink.update(now, e.ledger.SentBytes, e.limits.MaxUpload)
-	if e.limits.idleHaltReason(e.monthBytes()) != e.idleHalted || otherUploaders != e.otherUploaders {
-		e.otherUploaders = otherUploaders
+	upChanged := e.up.update(now, e.ledger.SentBytes, e.limits.MaxUpload)
+	downChanged := e.down.update(now, e.ledger.ReceivedBytes, e.limits.MaxDownload)
+	if upChanged || downChanged || e.limits.idleHaltReason(e.monthBytes()) != e.idleHalted {
 		e.apply()
 	}
 	reason := cmp.Or(e.limits.pauseReason(now, e.monthBytes()), e.uncountedReason())
