@@ -122,6 +122,17 @@ func (f *File) StatedWait() time.Duration {
 	return 0
 }
 
+// ShortStatedWait returns the server's latest Retry-After, if that is short, and is running or has just ended.
+// Otherwise it returns zero.
+func (f *File) ShortStatedWait() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.askedWait <= maxLimitWait && time.Since(f.busyUntil) < briefWait {
+		return f.askedWait
+	}
+	return 0
+}
+
 // BusyBriefly reports whether the server has lately answered, and may soon be asked again. A request that it has refused
 // is then worth repeating as it is.
 func (f *File) BusyBriefly() bool {

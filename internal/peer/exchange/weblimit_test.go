@@ -59,6 +59,7 @@ func TestAWebServerThatAnswersNowAndThenIsReachable(t *testing.T) {
 	}{
 		{"", wire.ClassDemand, true}, {"", wire.ClassRepair, false},
 		{"300", wire.ClassPrefetch, true}, {"300", wire.ClassDemand, false}, {"3600", wire.ClassPrefetch, false},
+		{"1", wire.ClassPrefetch, true}, {"5", wire.ClassPrefetch, true}, {"5", wire.ClassDemand, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			client := httprange.NewClient(httprange.Config{Transport: &busySite{path: path, retryAfter: c.retryAfter}})
@@ -67,6 +68,11 @@ func TestAWebServerThatAnswersNowAndThenIsReachable(t *testing.T) {
 			defer cancel()
 			for range 2 {
 				server.Ping(ctx)
+			}
+			if isShort := len(c.retryAfter) == 1; isShort {
+				for range 10 { // The one answer is then long past.
+					server.Ping(t.Context())
+				}
 			}
 			x := &Exchange{web: map[manifest.ModelID]*webServer{0: {Server: server}}}
 			f := &fetch{class: c.class, missing: []manifest.Ref{{}}, patience: patience{sinceProgress: 1}}
