@@ -12,41 +12,45 @@ import (
 )
 
 // banForEarlierBuilds bans the donor whose id is about to be revoked under the given name, if some node may ignore the revocation.
-// It fails for a donor that is away only if there is known to be such a node.
+// If nothing gives the donor's whole id, it fails, unless some tracker answers and knows of no such node.
 func banForEarlierBuilds(ctx context.Context, env *environment, folder *publish.Folder, swarm *datadir.Copies, name string) error {
 	invites, _ := folder.Invites() // The command fails by itself if it cannot read the catalogue.
 	i := slices.IndexFunc(invites, func(in publish.InviteState) bool { return in.Nameless && in.Name == name })
 	c, _ := folder.Catalog()
-	banned := slices.ContainsFunc(c.BannedPeers, func(id wire.PeerID) bool { return catalog.Key(id.VouchKey()).String() == name })
-	if i < 0 || banned {
+	isNamed := func(id wire.PeerID) bool { return catalog.Key(id.VouchKey()).String() == name }
+	if i < 0 || slices.ContainsFunc(c.BannedPeers, isNamed) {
 		return nil
 	}
 	isSure := hasEarlierBuilds(ctx, env, folder, swarm)
-	answered := len(swarm.Trackers())
-	if !isSure && (answered == 0 || answered >= len(c.Trackers)) { // Without a tracker, nothing gives the donor's id.
+	if !isSure && len(swarm.Trackers()) >= len(c.Trackers) {
 		return nil
 	}
-	donors, err := presentDonors(ctx, env, folder)
-	for _, donor := range donors {
-		if catalog.Key(donor.Invite).String() == name {
-			return nil
-		}
-		if catalog.Key(donor.ID.VouchKey()).String() != name {
-			continue
-		}
-		if err := folder.Ban([]wire.PeerID{donor.ID}, nil); err != nil {
+	ids := folder.VouchedDonors()
+	unknown := errors.New("no tracker answers, so the donor's whole id is not known; start `kestrel host`, and run this command again")
+	if !slices.ContainsFunc(ids, isNamed) && swarm.Answered() {
+		donors, err := presentDonors(ctx, env, folder)
+		if err != nil && isSure {
 			return err
 		}
-		env.note("Some nodes run an earlier version, so the donor is banned too. Before it can return with a new invite, run `kestrel ban --lift %x`.", donor.ID[:])
+		for _, donor := range donors {
+			if catalog.Key(donor.Invite).String() == name {
+				return nil
+			}
+			ids = append(ids, donor.ID)
+		}
+		unknown = errors.New("the donor is away, so its whole id is not known")
+	}
+	if at := slices.IndexFunc(ids, isNamed); at >= 0 {
+		if err := folder.Ban(ids[at:at+1], nil); err != nil {
+			return err
+		}
+		env.note("Some nodes may run an earlier version, so the donor is banned too. Before it can return with a new invite, run `kestrel ban --lift %x`.", ids[at][:])
 		return nil
 	}
-	if !isSure {
-		return nil
+	if invites[i].Enrolled && (isSure || !swarm.Answered()) {
+		return unknown
 	}
-	if err == nil && invites[i].Enrolled {
-		err = errors.New("the donor is away, so its whole id is not known")
-	}
-	return err
+	return nil
 }
 
 // hasEarlierBuilds reports whether a tracker that answers, or one of its peers, is too old to know that a donor's id can be revoked.

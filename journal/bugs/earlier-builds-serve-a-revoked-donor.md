@@ -8,10 +8,10 @@
 
 **Cause.** The revocation is in [a field that those builds ignore](revoked-present-donor-stays-in.md). They obey only a ban.
 
-**Fix.** The command asks each tracker which versions it and its peers run. If any is that old, it bans the donor first, and says how to lift the ban. If the donor is away, its key does not give its whole id, so the command revokes it, fails, and names the remedies. It bans the donor too if only some trackers answer.
+**Fix.** The command asks each tracker which versions it and its peers run. If any is that old, it bans the donor first, and says how to lift the ban. If the donor is away, and [its whole id was not saved](revoking-with-host-stopped-misses-earlier-builds.md), the command revokes it, fails, and names the remedies. It bans the donor too if only some trackers answer.
 
 Always banning was rejected, since a ban [keeps the donor out after a new invite](revoked-donor-cannot-return-with-a-new-invite.md). So was a ban that a new invite overrides: the tracker would count copies that the older nodes refuse to fetch.
 
-**Cost.** In a mixed swarm, the donor needs `ban --lift` as well as a new invite. If every older node is offline at that moment, or [no tracker answers](revoking-with-host-stopped-misses-earlier-builds.md), the command only says that such nodes need `ban ID`.
+**Cost.** In a mixed swarm, the donor needs `ban --lift` as well as a new invite. If every older node is offline at that moment, the command only says that such nodes need `ban ID`.
 
 **Test.** `TestADonorThatIsRevokedBesideAnEarlierBuildIsBannedToo`, and the script `earlier-builds-serve-a-revoked-donor`.

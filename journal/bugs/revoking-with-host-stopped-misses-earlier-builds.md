@@ -1,13 +1,17 @@
-# A donor that is revoked while no tracker answers is still served by nodes of 82c33128
+# A donor that was revoked while no tracker answered was still served by nodes of 82c33128
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of forked catalogues.
 
-**How it shows.** `invite --revoke KEY` succeeds while the trackers are stopped, and says that older nodes need `ban ID`. Without that, they go on sending the donor slices. Its copies do not count.
+**How it showed.** `invite --revoke KEY` succeeded while the trackers were stopped, and only said that older nodes need `ban ID`. They went on sending the donor slices.
 
-**Cause.** [The command bans the donor](earlier-builds-serve-a-revoked-donor.md) only with an id that a tracker gives it.
+**Cause.** [The command banned the donor](earlier-builds-serve-a-revoked-donor.md) only with an id that a tracker gave it.
 
-**What was tried.** The command failed whenever a tracker was silent. That called a revocation a failure in every swarm that has no older node, broke scripts that follow the guide, and was undone.
+**Fix.** `enrol --present` saves the whole ids in `operator/donors.json`, so the command can ban a donor with no tracker, or one that is away. If an enrolled key is not in that file and no tracker answers, it revokes the key, fails, and asks to be run again.
 
-**Test.** The script `revoking-with-host-stopped-misses-earlier-builds`.
+An earlier attempt failed whenever a tracker was silent. That broke scripts that follow the guide, and was undone.
+
+**Cost.** A donor that is revoked with no tracker needs `ban --lift` as well as a new invite, even in a swarm with no older node. With no tracker, the command exits with an error for a key that 82c33128 enrolled by id, or that was enrolled after a restored backup. If every tracker answers and every older node is offline, it still only says that such nodes need `ban ID`.
+
+**Test.** `TestADonorThatIsRevokedBesideAnEarlierBuildIsBannedToo`, and the script of this name.
