@@ -110,6 +110,10 @@ type Catalog struct {
 	// HasWithdrawn means that some model has been withdrawn, so that people may use a name which is not listed. It is never unset.
 	HasWithdrawn bool `json:"has_withdrawn,omitzero"`
 
+	// Nonce is drawn afresh by each change that bans, revokes, unenrols or withdraws. Without it, such a change that is repeated after a rollback
+	// would pass for the first one, which the swarm may have undone since.
+	Nonce string `json:"nonce,omitempty"`
+
 	// Charter is the decoded content of SealedCharter, which is the charter as the root key signed
 	// it. SetCharter sets both.
 	Charter       `json:"-"`

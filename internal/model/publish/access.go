@@ -38,7 +38,7 @@ var ErrRevoked = errors.New("the invite has been revoked")
 
 // Ban shuts some peers and networks out of the swarm.
 func (f *Folder) Ban(peers []wire.PeerID, networks []netip.Prefix) error {
-	return f.update(func(d *draft) error {
+	return f.restrict(func(d *draft) error {
 		if i := slices.IndexFunc(peers, d.IsOperator); i >= 0 {
 			return fmt.Errorf("%v is one of your own trackers or seeds, which cannot be banned; "+
 				"first remove it with `kestrel trackers --remove` or `kestrel seeds --remove`", peers[i])
@@ -164,7 +164,7 @@ func (f *Folder) updateInvite(name string, edit func(*draft, catalog.Key) error)
 // unless the invite is also revoked. See Revoke for what name may be. Any of the given members that uses the invite is no longer
 // enrolled by its id either.
 func (f *Folder) Unenrol(name string, members ...wire.Member) error {
-	return f.update(func(d *draft) error {
+	return f.restrict(func(d *draft) error {
 		key, err := d.findInvite(name)
 		if err != nil {
 			return err
@@ -199,7 +199,7 @@ func (f *Folder) TrustEveryone(trust bool) error {
 // Revoke revokes an invite, given its name, its key as Invites lists it, or its whole text. Everyone
 // who uses it is shut out of the swarm until they get another invite.
 func (f *Folder) Revoke(name string) error {
-	return f.update(func(d *draft) error {
+	return f.restrict(func(d *draft) error {
 		if name == PublicInvite {
 			return d.close()
 		}
@@ -209,10 +209,6 @@ func (f *Folder) Revoke(name string) error {
 		}
 		if key == d.PublicTicket {
 			return d.close()
-		}
-		if d.mayNameAnother(name, key) {
-			return fmt.Errorf("the invite that this folder knows as %q is revoked already. If that name was used again after this folder's backup, "+
-				"revoke the new invite by its text, or by its key, which `kestrel invite --list` shows", name)
 		}
 		d.revoke(key)
 		if _, named := f.InviteNames()[key]; !named && !catalog.IsInvite(name) {
@@ -228,12 +224,12 @@ func (f *Folder) Revoke(name string) error {
 	})
 }
 
-// mayNameAnother reports whether a name that stands for a revoked key here may stand for a valid invite in the swarm. The remedy for a
+// mayNameAnother reports whether a key is revoked, and its name may stand for a valid invite in the swarm. The remedy for a
 // stolen folder frees the names, and an older backup knows nothing of what they were used for next.
-func (d *draft) mayNameAnother(name string, key catalog.Key) bool {
+func (d *draft) mayNameAnother(key catalog.Key) bool {
 	names := d.folder.InviteNames()
 	isNameless := func(invite catalog.Key) bool { return invite != d.PublicTicket && names[invite] == "" }
-	return len(d.Thefts) > 0 && names[key] == name && slices.Contains(d.Revoked, key) && slices.ContainsFunc(d.Invites, isNameless)
+	return len(d.Thefts) > 0 && slices.Contains(d.Revoked, key) && slices.ContainsFunc(d.Invites, isNameless)
 }
 
 // close revokes the public invite, and gives the operator one to use instead.
@@ -362,6 +358,10 @@ func (d *draft) findInvite(text string) (catalog.Key, error) {
 		ticket, err := d.folder.loadTicket(text)
 		if err != nil {
 			return catalog.Key{}, fmt.Errorf("there is no invite named %.80q (`kestrel invite --list` has them all): %w", text, err)
+		}
+		if d.mayNameAnother(ticket.Key()) {
+			return catalog.Key{}, fmt.Errorf("the invite that this folder knows as %q, whose key is %v, is revoked already. If that name was used again after this folder's backup, "+
+				"give the new invite's text, or its key, which `kestrel invite --list` shows", text, ticket.Key())
 		}
 		return ticket.Key(), nil
 	}

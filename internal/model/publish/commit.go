@@ -2,6 +2,7 @@ package publish
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -95,6 +96,14 @@ func (f *Folder) update(edit func(*draft) error) error {
 		f.warn(ErrRetiredKey)
 	}
 	return err
+}
+
+// restrict is like update, for a change that takes something away which a later one may give back. See Catalog.Nonce.
+func (f *Folder) restrict(edit func(*draft) error) error {
+	return f.update(func(d *draft) error {
+		d.Nonce = rand.Text()
+		return edit(d)
+	})
 }
 
 // renewDiscard carries the parent's discard on, for as long as the draft's ancestors reach back to it. Beyond that, a donor could

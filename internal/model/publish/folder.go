@@ -189,7 +189,7 @@ func (d *draft) nameReusedIn(entry catalog.Model) uint64 {
 
 // Withdraw takes a model off the catalogue: its released version if it has one, or its staged one if it has had no other. Its GGUF files are left alone.
 func (f *Folder) Withdraw(name string) error {
-	return f.update(func(d *draft) error {
+	return f.restrict(func(d *draft) error {
 		if _, ok := d.Named(name); ok {
 			d.unlist(name)
 			return nil

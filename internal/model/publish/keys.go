@@ -131,6 +131,10 @@ func (f *Folder) RotateStolenKey() error {
 	// prevent the rotation by adding such a field.
 	anyFields := func([]byte) error { return nil }
 	return f.commit(anyFields, func(d *draft) error {
+		if spare, _ := os.ReadFile(f.path(spareFile)); len(aheadOf(d.parent, []Copy{{Envelope: spare}})) > 0 {
+			return fmt.Errorf("nothing was changed, because %s has changes that %s lacks, and they would be undone. "+
+				"If they are yours, copy the first over the second, and otherwise delete the first. Then run this command again", f.path(spareFile), catalogFile)
+		}
 		charter := d.charterAfterTheft(copies)
 		if len(d.parent.Thefts) == 0 {
 			// 82c33128 listed a donor's revoked id only among the other keys, which after a theft no longer shuts it out.

@@ -180,11 +180,13 @@ func TestCatchingUpKeepsThePrecautionsTakenInARestoredFolder(t *testing.T) {
 		}
 		restored := backUp(t, swarm)
 		if !inBackup {
-			take(swarm) // These are the very catalogues that the restored folder will sign.
+			take(swarm)
 		}
 		undo(swarm)
 		take(restored)
-		if !inBackup && kept(backUp(t, restored), swarm, Unchosen) {
+		undoneSince := backUp(t, restored)
+		undo(undoneSince)
+		if kept(backUp(t, restored), undoneSince, Unchosen) {
 			t.Error("precautions that came with a backup outlast the swarm's later changes")
 		}
 		if !kept(restored, swarm, Unchosen) {
@@ -242,5 +244,61 @@ func TestCatchingUpWithATheftKeepsTheRestoredServersNewAddress(t *testing.T) {
 	must(hearing(restored, swarm).CatchUp(Swarms, false))
 	if trackers := must(restored.Catalog()).Trackers; len(trackers) != 1 || !slices.Equal(trackers[0].Addrs, moved) {
 		t.Errorf("the trackers are %v", trackers)
+	}
+}
+
+func TestAChangeThatIsRepeatedAfterARollbackOutlastsItsUndoing(t *testing.T) {
+	donor := wire.PeerID{7}
+	var returned catalog.Invite
+	for name, c := range map[string]struct {
+		change func(*Folder) error
+		undo   func(*Folder)
+		stands func(*Folder) bool
+	}{
+		"revocation": {
+			func(f *Folder) error { return f.Revoke(vouchName(donor)) },
+			func(f *Folder) { returned = must(f.Enrol("returned")) },
+			func(f *Folder) bool { return !admits(f, donor, returned) },
+		},
+		"ban": {
+			func(f *Folder) error { return f.Ban([]wire.PeerID{donor}, nil) },
+			func(f *Folder) { check(t, f.Lift([]wire.PeerID{donor}, nil)) },
+			func(f *Folder) bool { return !admitsWithPublicInvite(f, donor) },
+		},
+		"removal": {
+			func(f *Folder) error { return f.Unenrol(vouchName(donor)) },
+			func(f *Folder) { check(t, f.Vouch(donor)) },
+			func(f *Folder) bool { return !must(f.Catalog()).IsEnrolled(donor.VouchKey()) },
+		},
+		"withdrawal": {
+			func(f *Folder) error { return f.Withdraw("m") },
+			func(f *Folder) { publishTiny(t, f, "m", 1) },
+			func(f *Folder) bool { return len(must(f.Catalog()).Models) == 0 },
+		},
+	} {
+		// The original folder stands for a disk that was rolled back to a snapshot, which leaves no sign of a restore.
+		rolledBack := newPublicFolder(t)
+		publishTiny(t, rolledBack, "m", 1)
+		check(t, rolledBack.Vouch(donor))
+		swarm := backUp(t, rolledBack)
+		check(t, c.change(swarm))
+		c.undo(swarm)
+		check(t, c.change(rolledBack))
+		if must(hearing(rolledBack, swarm).CatchUp(Unchosen, false)); !c.stands(rolledBack) {
+			t.Errorf("catching up has undone the %s", name)
+		}
+	}
+}
+
+func TestDeclaringATheftDoesNotOverwriteASpareCatalogueThatIsAhead(t *testing.T) {
+	f := newFolder(t)
+	older := must(f.Envelope())
+	check(t, f.Ban(nil, networks("10.0.0.0/8")), os.WriteFile(f.path(catalogFile), older, 0o644))
+	if err := f.RotateStolenKey(); err == nil {
+		t.Fatal("the ban is lost")
+	}
+	check(t, os.Rename(f.path(spareFile), f.path(catalogFile)), f.RotateStolenKey())
+	if len(must(f.Catalog()).BannedNetworks) != 1 {
+		t.Error("the advice loses the ban")
 	}
 }

@@ -189,5 +189,8 @@ func TestRevokingANameThatMayHaveBeenUsedAgainFails(t *testing.T) {
 	if err := f.Revoke("alice"); err == nil || !strings.Contains(err.Error(), "revoked already") {
 		t.Errorf("revoking the name gives %v", err)
 	}
-	check(t, f.Revoke(renewed.String()), f.Revoke("alice"))
+	if err := f.Unenrol("alice"); err == nil || !strings.Contains(err.Error(), "revoked already") {
+		t.Errorf("removing the name gives %v", err)
+	}
+	check(t, f.Revoke(renewed.String()), f.Revoke("alice"), f.Unenrol(renewed.String()), f.Unenrol("alice"))
 }
