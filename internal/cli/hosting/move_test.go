@@ -353,3 +353,31 @@ func TestASeedThatMayBeASecondWaitsEvenIfItHasHeardFromTheSwarm(t *testing.T) {
 	s.check(err)
 	s.check(seed.Close())
 }
+
+func TestASeedThatCatchingUpHasUnlistedReturnsAtItsAddress(t *testing.T) {
+	swarm := newServer(t)
+	moved := swarm.copied()
+	moved.readdress()
+	swarm.check(swarm.folder.RotateStolenKey())
+	declared, err := swarm.folder.Envelope()
+	_, joinErr := moved.folder.WithCopies(func() []publish.Copy { return []publish.Copy{{Envelope: declared}} }).CatchUp(publish.Swarms, false)
+	invite, inviteErr := moved.folder.Invite()
+	joined, readErr := moved.folder.Envelope()
+	moved.check(err, joinErr, inviteErr, readErr)
+	tracker, err := StartTracker(t.Context(), node.Config{DataDir: moved.dir.Node(wire.Tracker), Invite: invite, Listen: atName, NewSwarm: true}, false)
+	moved.check(err)
+	defer tracker.Close()
+	_, offerErr := tracker.Metadata().Offer(joined)
+	seed, err := StartSeed(t.Context(), moved.dir, node.Config{DataDir: moved.dir.Node(wire.Seed), OperatorDir: moved.dir.Operator(), Listen: elsewhere}, "")
+	moved.check(offerErr, err)
+	defer seed.Close()
+
+	var c catalog.Catalog
+	moved.await("the seed to be listed", func() bool {
+		c, _ = moved.folder.Catalog()
+		return c.IsOperator(seed.Self().ID)
+	})
+	if addr := c.SeedAddrs[seed.Self().ID]; addr != "localhost:1" {
+		t.Errorf("the seed is listed at %q", addr)
+	}
+}

@@ -112,12 +112,14 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		return runsElsewhere(dir, c, swarm)
 	}
 	byHand := advertise
-	listedAt := publish.SeedAddress(c, id, formerly, "")
+	unlistedFrom := folder.FormerSeedAddress(c, id) // Keeping the swarm's side of a fork unlists the seed of a move.
+	listedAt := publish.SeedAddress(c, id, formerly, unlistedFrom)
 	beside, _ := folder.TrackerBeside(c, listedAt)
 	// Another tracker's machine may forward a port to this seed.
 	if forwarded := listedAt == dir.AdvertisedSeed() && !dir.HasNode(wire.Tracker)(beside.ID) && c.IsOperator(beside.ID); !forwarded {
 		advertise = cmp.Or(advertise, followTracker(folder, c, listedAt, cfg))
 	}
+	advertise = cmp.Or(advertise, unlistedFrom)
 	addr := publish.SeedAddress(c, id, formerly, advertise)
 	// With a ticket, a seed that the swarm does not list is still admitted, and so hears what its folder lacks.
 	if cfg.Invite, err = folder.Invite(); err != nil {

@@ -65,6 +65,19 @@ func SeedAddress(c catalog.Catalog, id, formerly wire.PeerID, addr string) strin
 	return ""
 }
 
+// FormerSeedAddress returns the last address that the folder's history has for a seed which c no longer lists, or else "".
+func (f *Folder) FormerSeedAddress(c catalog.Catalog, id wire.PeerID) string {
+	if slices.Contains(c.Seeds, id) {
+		return ""
+	}
+	for _, stamp := range slices.Backward(c.Lineage()) {
+		if old, _ := f.earlier(c, stamp); old.SeedAddrs[id] != "" { // A file that is missing or damaged lists no seeds.
+			return old.SeedAddrs[id]
+		}
+	}
+	return ""
+}
+
 // SeedBeside returns the address of the seed that runs beside a tracker. The tracker's address must have a port.
 func SeedBeside(trackerAddr string) string {
 	host, port, _ := net.SplitHostPort(trackerAddr)
