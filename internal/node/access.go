@@ -22,7 +22,8 @@ func (n *Node) enforceAccess() {
 			return
 		}
 		enforced = known
-		admitting, suspended := n.heeding(c, rivals)
+		admitting, suspended, unenrolled := n.heeding(c, rivals)
+		n.metadata.SetUnenrolled(unenrolled)
 		n.metadata.Suspend(suspended)
 		n.host.SetGate(n.gateOf(admitting))
 		n.host.SetSeeds(n.metadata.Seeds())
@@ -35,20 +36,36 @@ func (n *Node) enforceAccess() {
 	})
 }
 
-// heeding returns the catalogue by which the node admits peers, and the versions that it suspends. The node's own catalogue may come
-// from a restored folder, and then one of the rivals is the swarm's.
-func (n *Node) heeding(c catalog.Catalog, rivals []catalog.Catalog) (_ catalog.Catalog, suspended []manifest.ModelID) {
+// heeding returns the catalogue by which the node admits peers, the versions that it suspends, and the enrolled keys that do
+// not count. The node's own catalogue may come from a restored folder, and then one of the rivals is the swarm's.
+func (n *Node) heeding(c catalog.Catalog, rivals []catalog.Catalog) (_ catalog.Catalog, suspended []manifest.ModelID, unenrolled []catalog.Key) {
 	for _, rival := range rivals {
 		base, found := publish.HistoryIn(n.swarmDir).Find(c.Root, c.Fork(rival))
 		if !found && n.cfg.OperatorDir != "" {
 			base, _ = publish.HistoryIn(n.cfg.OperatorDir).Find(c.Root, c.Fork(rival))
 		}
 		suspended = append(suspended, c.RetiredBy(rival, base)...)
+		unenrolled = append(unenrolled, rival.UnenrolledSince(base)...)
 		if n.role == wire.Tracker || n.role == wire.Seed {
 			c = c.WithDenialsOf(rival, base)
+			c.Seeds = seedsDespite(c, rival)
 		}
 	}
-	return c, suspended
+	return c, suspended, unenrolled
+}
+
+// seedsDespite returns the seeds of c, which has the bans of a rival, without those that the rival has removed. A stale spare or a thief
+// must not cut the operator's own folder off, so a seed beside a tracker stays, and so do all if none would be left.
+func seedsDespite(c, rival catalog.Catalog) []wire.PeerID {
+	left := slices.DeleteFunc(slices.Clone(c.Seeds), func(id wire.PeerID) bool {
+		isBeside := func(t wire.Peer) bool { return len(t.Addrs) > 0 && publish.SeedBeside(t.Addrs[0]) == c.SeedAddrs[id] }
+		removed := slices.Contains(c.BannedPeers, id) && !rival.IsOperator(id)
+		return removed && !slices.ContainsFunc(c.Trackers, isBeside)
+	})
+	if len(left) == 0 {
+		return c.Seeds
+	}
+	return left
 }
 
 // gateOf returns the check that decides, by a catalogue, whether a peer may connect.

@@ -76,3 +76,36 @@ func TestATrackerWithNoOperatorsFolderHeedsNothingFromBeforeTheFork(t *testing.T
 		t.Errorf("the lifted ban is back, or a version is suspended: %v", suspended)
 	}
 }
+
+func TestATrackerRefusesASeedThatARivalHasRemoved(t *testing.T) {
+	r := newReplacement(t)
+	stolen := catalog.NewSigner()
+	r.check(r.Operator.ListSeed(wire.PeerID(stolen.Key()), wire.PeerID{}, ""))
+	swarm := r.copyOfFolder()
+	r.check(errors.Join(swarm.RemoveSeed(wire.PeerID(stolen.Key())), r.Operator.TrustEveryone(true)))
+	r.offer(r.Tracker, r.Operator)
+	r.offer(r.Tracker, swarm)
+	r.Await("the tracker to refuse the seed", func() bool { return r.isRefused(r.Tracker, stolen) })
+}
+
+func TestATrackerCountsNoDonorThatARivalHasUnenrolled(t *testing.T) {
+	r := newReplacement(t)
+	donor := r.StartDonor(node.Config{DiskBytes: 1 << 20}).Self().ID
+	r.check(r.Operator.Vouch(donor))
+	swarm := r.copyOfFolder()
+	r.offer(r.Tracker, r.Operator)
+	fork := r.Tracker.Metadata().Catalog()
+	counted := func() bool { return r.Tracker.Tracker().Status().Donors == 1 }
+	r.Await("the donor to count, and the tracker to save the catalogue", func() bool {
+		_, saved := publish.HistoryIn(r.TrackerDir()).Find(fork.Root, fork.Stamp())
+		return saved && counted()
+	})
+	r.check(errors.Join(swarm.Unenrol(catalog.Key(donor.VouchKey()).String()), r.Operator.DiscardRetired()))
+	r.offer(r.Tracker, r.Operator)
+	r.offer(r.Tracker, swarm)
+	r.Await("the donor not to count", func() bool { return !counted() })
+
+	_, err := r.Operator.WithCopies(func() []publish.Copy { return []publish.Copy{{Envelope: r.Tracker.Metadata().Rival()}} }).CatchUp(publish.Mine, false)
+	r.check(err)
+	r.Await("the donor to count once the rival is dismissed", counted)
+}

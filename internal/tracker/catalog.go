@@ -36,11 +36,13 @@ func (t *Tracker) followMetadata() {
 		layouts = append(layouts, m)
 	}
 	sameModels := slices.Equal(state.Models, t.state.Models) && slices.Equal(state.Staged, t.state.Staged)
-	if state.CatalogVersion == t.state.CatalogVersion && sameModels {
+	unenrolled := t.cfg.Metadata.Unenrolled()
+	if state.CatalogVersion == t.state.CatalogVersion && sameModels && slices.Equal(unenrolled, t.unenrolled) {
 		return
 	}
+	t.unenrolled = unenrolled
 	t.index.SetSeeds(catalog.Seeds)
-	t.index.SetEnrolment(enrolmentOf(catalog.Access))
+	t.index.SetEnrolment(enrolmentOf(catalog.Access, unenrolled))
 	t.enrolled = catalog.EnrolledInvites()
 	t.planner.Policy.KeepsSurplus = !catalog.Evicts()
 	t.index.SetModels(layouts...)
@@ -62,10 +64,10 @@ func (t *Tracker) followMetadata() {
 	t.seekManifests(time.Now())
 }
 
-func enrolmentOf(access catalog.Access) index.Enrolment {
+func enrolmentOf(access catalog.Access, unenrolled []catalog.Key) index.Enrolment {
 	enrolment := make(index.Enrolment)
 	for _, ticket := range access.Enrolled {
-		enrolment[index.Invite(ticket)] = access.Honours(ticket)
+		enrolment[index.Invite(ticket)] = access.Honours(ticket) && !slices.Contains(unenrolled, ticket)
 	}
 	return enrolment
 }

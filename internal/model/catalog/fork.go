@@ -50,6 +50,9 @@ func (c Catalog) WithDenialsOf(rival, base Catalog) Catalog {
 	return c
 }
 
+// UnenrolledSince returns the keys that base enrols, and c does not.
+func (c Catalog) UnenrolledSince(base Catalog) []Key { return beyond(base.Enrolled, c.Enrolled) }
+
 // beyond returns the items of a list that are not among the others.
 func beyond[T comparable](list, others []T) []T {
 	return slices.DeleteFunc(slices.Clone(list), func(item T) bool { return slices.Contains(others, item) })

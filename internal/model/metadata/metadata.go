@@ -44,6 +44,7 @@ type Store struct {
 	trustedEpoch atomic.Uint64
 	notice       atomic.Pointer[theftNotice]
 	suspended    atomic.Pointer[[]manifest.ModelID]
+	unenrolled   atomic.Pointer[[]catalog.Key]
 	// ownReplaced holds what SetOwnReplaced was last given.
 	ownReplaced atomic.Pointer[[]*manifest.Manifest]
 
@@ -81,6 +82,7 @@ func open(f folder, invite catalog.Invite) (*Store, error) {
 	l.ownReplaced.Store(new([]*manifest.Manifest))
 	l.loadRivals(s.catalog)
 	l.suspended.Store(new([]manifest.ModelID))
+	l.SetUnenrolled(nil)
 	l.markTheft(s.catalog.Charter, nil)
 	return l, nil
 }

@@ -104,6 +104,13 @@ func (l *Store) Suspend(versions []manifest.ModelID) {
 	}
 }
 
+// Unenrolled returns the enrolled keys that do not count until the operator has joined the catalogue with its rival. The caller must
+// not change the list.
+func (l *Store) Unenrolled() []catalog.Key { return *l.unenrolled.Load() }
+
+// SetUnenrolled sets what Unenrolled returns.
+func (l *Store) SetUnenrolled(keys []catalog.Key) { l.unenrolled.Store(&keys) }
+
 func (l *Store) loadRivals(own catalog.Catalog) {
 	var rivals []rival
 	for _, file := range rivalFiles() {

@@ -82,6 +82,9 @@ func (s *Swarm) StartTracker(cfg node.Config) *node.Tracker {
 	return start(s, node.StartTracker, cfg)
 }
 
+// TrackerDir returns the first tracker's folder.
+func (s *Swarm) TrackerDir() string { return s.trackerConfig.DataDir }
+
 // RestartTracker stops the first tracker, and starts it again on the same folder and address.
 func (s *Swarm) RestartTracker() {
 	s.t.Helper()
