@@ -381,3 +381,15 @@ func TestASeedThatCatchingUpHasUnlistedReturnsAtItsAddress(t *testing.T) {
 		t.Errorf("the seed is listed at %q", addr)
 	}
 }
+
+func TestASeedWhoseKeyTheSwarmHasBannedHearsThatItsFolderIsBehind(t *testing.T) {
+	restored := newServer(t)
+	swarm := restored.copied()
+	swarm.readdress()
+	restored.startTracker(atName, swarm.folder)
+	cfg := node.Config{DataDir: restored.dir.Node(wire.Seed), OperatorDir: restored.dir.Operator(), Listen: elsewhere}
+	seed, err := StartSeed(t.Context(), restored.dir, cfg, "")
+	restored.check(err)
+	defer seed.Close()
+	restored.await("the seed to say that its folder is behind", func() bool { return errors.Is(seed.CheckOperator(), publish.ErrBehind) })
+}

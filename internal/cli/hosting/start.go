@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -162,13 +163,17 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	_, noSigner := folder.Signer()
 	_, undecided := isSecond()
 	needNotHear := slices.Contains(c.Seeds, id) || byHand != ""
-	if noSigner != nil || (undecided == nil && (needNotHear || hasHeardSwarm(folder))) {
+	enlistsNow := noSigner != nil || (undecided == nil && (needNotHear || hasHeardSwarm(folder)))
+	if enlistsNow {
 		cfg.Enlist = enlist
-		return node.StartSeed(ctx, cfg)
 	}
 	seed, err := node.StartSeed(ctx, cfg)
 	if err != nil {
 		return nil, err
+	}
+	seed.Go(func(ctx context.Context) { hearWhileShutOut(ctx, dir, seed) })
+	if enlistsNow {
+		return seed, nil
 	}
 	cfg.Log.Warn("this seed has a new id, and signs that into the catalogue once the volunteers have had time to reconnect", "within", CatchUpPatience)
 	swarm.AskOnlyIf(func() bool { return seed.Paused() == nil })
@@ -194,6 +199,20 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		}
 	})
 	return seed, nil
+}
+
+// hearWhileShutOut gives a seed that the trackers refuse the catalogues which this machine's tracker has saved, until ctx ends. It is
+// the seed that reports a folder as behind, and one that was restored with a replaced key is sent no catalogue.
+func hearWhileShutOut(ctx context.Context, dir datadir.Dir, seed *node.Seed) {
+	for ctxtime.Sleep(ctx, time.Second) {
+		if seed.ShutOut() == "" {
+			continue
+		}
+		for _, path := range node.CatalogPaths(dir.Node(wire.Tracker)) {
+			envelope, _ := os.ReadFile(path)
+			_, _ = seed.Metadata().Offer(envelope) // One that is missing or forged is dropped.
+		}
+	}
 }
 
 // CatchUpPatience is how long the operator's side waits for a tracker to catch up. That takes 25 s from when the first donor has
