@@ -35,17 +35,22 @@ func (d *Donor) rememberedSeeds() []wire.Source {
 
 // anchorsOf returns those of a slice's holders that may be anchors, and then its web origins, which cost a download.
 func (d *Donor) anchorsOf(hash manifest.Hash, holders []wire.Source) (anchors []retain.Anchor) {
-	meta := d.cfg.Metadata
-	signed := meta.Catalog()
+	signed := d.cfg.Metadata.Catalog()
 	for _, h := range holders {
 		if signed.Evicts() || d.isSeed(h.ID) {
 			anchors = append(anchors, retain.Anchor{Peer: h.Peer, Relayed: !d.cfg.Host.Reaches(h.Peer)})
 		}
 	}
+	rests := func(a retain.Anchor) bool { return !d.webRests.over(a.URL, hash) }
+	return append(anchors, slices.DeleteFunc(d.webOriginsOf(hash), rests)...)
+}
+
+func (d *Donor) webOriginsOf(hash manifest.Hash) (anchors []retain.Anchor) {
 	if d.cfg.Web == nil {
-		return anchors
+		return nil
 	}
-	for _, entry := range signed.All() {
+	meta := d.cfg.Metadata
+	for _, entry := range meta.Catalog().All() {
 		if m, ok := meta.Model(entry.ID()); ok && entry.URL != "" && m.Contains(hash) {
 			anchors = append(anchors, retain.Anchor{URL: entry.URL, Model: m})
 		}
@@ -55,7 +60,7 @@ func (d *Donor) anchorsOf(hash manifest.Hash, holders []wire.Source) (anchors []
 			anchors = append(anchors, retain.Anchor{URL: r.URL, Model: r.Manifest})
 		}
 	}
-	return slices.DeleteFunc(anchors, func(a retain.Anchor) bool { return a.OnWeb() && !d.webRests.over(a.URL, hash) })
+	return anchors
 }
 
 // askAnchor has an anchor prove some slices, at most wire.MaxHashedSpots, and calls proved for each that it does, until that returns

@@ -19,6 +19,8 @@ const (
 	// minWebRest and maxWebRest bound how long a server is left alone after it has sent only wrong slices. That doubles each time.
 	minWebRest = 2 * time.Second
 	maxWebRest = time.Hour
+	// probeBytesPerS is how much a donor spends on each version to learn whether a server has stopped sending it wrong.
+	probeBytesPerS = 16_000
 )
 
 // A WebVerifier downloads slices from a model's web server, and keeps none of them.
@@ -53,6 +55,25 @@ func (d *Donor) askWeb(ctx context.Context, a retain.Anchor, hashes []manifest.H
 	return err
 }
 
+// probeWeb reports whether a web origin sends a slice right. It asks one that is resting too, and ends the rests of one that passes.
+func (d *Donor) probeWeb(ctx context.Context, a retain.Anchor, hash manifest.Hash) (right bool) {
+	version := webSlice{a.URL, a.Model.Hash()}
+	if time.Now().Before(d.webRests.nextProbe(version)) {
+		return false
+	}
+	index := int(a.Model.Refs(hash)[0].Index)
+	err := d.cfg.Web.VerifyOnWeb(ctx, a.Model, a.URL, []int{index}, func(int, time.Time) bool {
+		right = true
+		return false
+	})
+	if right {
+		d.webRests.forgive(a.URL)
+	} else if errors.Is(err, manifest.ErrMismatch) {
+		d.webRests.putOffProbe(version, time.Duration(a.Model.Slice(index).Bytes)*time.Second/probeBytesPerS)
+	}
+	return right
+}
+
 // webRests remembers what web origins have sent wrong. It is safe for concurrent use.
 type webRests struct {
 	mu sync.Mutex
@@ -60,6 +81,8 @@ type webRests struct {
 	until map[webSlice]time.Time
 	// pauses holds each server's last rest.
 	pauses map[string]time.Duration
+	// probes holds when each version, named by its manifest's hash, may be probed again.
+	probes map[webSlice]time.Time
 }
 
 type webSlice struct {
@@ -84,6 +107,27 @@ func (r *webRests) note(url string, wrong map[manifest.Hash]bool, anyRight bool)
 	}
 	r.pauses[url] = min(max(2*r.pauses[url], minWebRest), maxWebRest)
 	r.until[webSlice{url: url}] = time.Now().Add(r.pauses[url])
+}
+
+func (r *webRests) nextProbe(version webSlice) time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.probes[version]
+}
+
+func (r *webRests) putOffProbe(version webSlice, pause time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.probes == nil {
+		r.probes = make(map[webSlice]time.Time)
+	}
+	r.probes[version] = time.Now().Add(pause)
+}
+
+func (r *webRests) forgive(url string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.until, func(s webSlice, _ time.Time) bool { return s.url == url })
 }
 
 // over reports whether a server may be asked for a slice.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -124,24 +125,30 @@ func (d *Donor) withholdsRetired() bool {
 	return d.way.withheld.lasts(d.cfg.Metadata.Catalog().Version)
 }
 
-// watchAnchors calls try with one obsolete slice once in each period, whenever room is withheld, until ctx ends.
-func (d *Donor) watchAnchors(ctx context.Context, period time.Duration, try func(context.Context, manifest.Hash)) {
+// watchAnchors calls try with a slice of each retired version once in each period, whenever room is withheld, until ctx ends.
+func (d *Donor) watchAnchors(ctx context.Context, period time.Duration, try func(context.Context, ...manifest.Hash)) {
 	for ctxtime.Sleep(ctx, period) {
 		if !d.withholdsRetired() {
 			continue
 		}
-		for samples := range d.provable(slices.Values(shuffled(d.cfg.Store.Room.Obsolete())), retain.MakeWay) {
-			if hash := samples[0].Slice.Hash; d.freesRoom(hash) {
-				try(ctx, hash)
-			}
-			break
+		retired := d.cfg.Metadata.Retired()
+		ofVersion := make(map[int]manifest.Hash)
+		for _, hash := range shuffled(d.cfg.Store.Room.Obsolete()) {
+			ofVersion[slices.IndexFunc(retired, func(r metadata.Retired) bool { return r.Contains(hash) })] = hash
+		}
+		hashes := slices.DeleteFunc(slices.Collect(maps.Values(ofVersion)), func(hash manifest.Hash) bool {
+			return !d.judge(hash, retain.MakeWay).NeedsProof() || !d.freesRoom(hash)
+		})
+		if len(hashes) > 0 {
+			try(ctx, hashes...)
 		}
 	}
 }
 
-// tryNewAnchor asks for a slice of one holder that the withholding has not heard. That is a seed if possible, since those come last.
+// tryNewAnchor asks a holder that the withholding has not heard for one of some slices. That is a seed if possible, since those come last.
 // A seed that has been heard is asked again now and then, since its file may have been away.
-func (d *Donor) tryNewAnchor(ctx context.Context, hash manifest.Hash) {
+func (d *Donor) tryNewAnchor(ctx context.Context, hashes ...manifest.Hash) {
+	hash := shuffled(hashes)[0]
 	var anchor retain.Anchor
 	var sample *audit.Sample
 	for _, h := range lookUp(ctx, d.samplesOf(hash), d.cfg.Trackers.Holders) {
@@ -164,10 +171,10 @@ func (d *Donor) tryNewAnchor(ctx context.Context, hash manifest.Hash) {
 	}
 }
 
-// tryWebOrigins asks a slice's web origins for it, since no tracker says when one is back.
-func (d *Donor) tryWebOrigins(ctx context.Context, hash manifest.Hash) {
-	for _, origin := range d.anchorsOf(hash, nil) {
-		if proofs, _ := d.askForOne(ctx, origin, d.samplesOf(hash)...); len(proofs) > 0 { // One that fails is asked again later.
+// tryWebOrigins asks some slices' web origins for them, since no tracker says when one is back.
+func (d *Donor) tryWebOrigins(ctx context.Context, hashes ...manifest.Hash) {
+	for _, hash := range hashes {
+		if slices.ContainsFunc(d.webOriginsOf(hash), func(origin retain.Anchor) bool { return d.probeWeb(ctx, origin, hash) }) {
 			d.way.withheld.end()
 			return
 		}

@@ -1,0 +1,3 @@
+package donor
+
+var WatchAnchors = (*Donor).watchAnchors
