@@ -13,7 +13,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A Side says whose changes CatchUp keeps.
+// A Side says whose changes CatchUp keeps. It is one of the constants below, or the stamp of one side of a split swarm, for which it
+// does what Swarms does.
 type Side string
 
 // These are the sides that CatchUp can keep.
@@ -38,7 +39,7 @@ type CaughtUp struct {
 	WasBehind bool `json:"was_behind"`
 	// ByRetiredKey means that a retired key has signed some of those changes.
 	ByRetiredKey bool `json:"by_retired_key,omitempty"`
-	// Conflicts says what was chosen where the two sides contradict each other, and how to choose otherwise.
+	// Conflicts says what was chosen where the two sides contradict each other, and what the operator must do again.
 	Conflicts []string `json:"conflicts,omitempty"`
 }
 
@@ -49,6 +50,13 @@ type CaughtUp struct {
 // catalogue that descends from both, and has the changes that keep selects. That needs the root key if
 // both sides have a new charter, or if the folder lacks the newest signing key.
 func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
+	var named catalog.Stamp
+	if !slices.Contains([]Side{Unchosen, Both, Mine, Swarms}, keep) {
+		if named.UnmarshalText([]byte(keep)) != nil {
+			return done, errors.New("--keep takes both, mine or swarm, or a side of a split swarm as catch-up has printed it")
+		}
+		keep = Swarms
+	}
 	copies := f.copiesAndSpare()
 	err := f.commit(catalog.CheckRewritable, func(d *draft) error {
 		ahead := aheadOf(d.parent, copies)
@@ -68,13 +76,13 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		d.everConfirmed = everConfirmed(copies, d.parent)
 		d.milestones.Agreed = ahead[len(ahead)-1].Version
 		if keep == Swarms {
-			if err := putSwarmsFirst(d.parent, ahead); err != nil {
+			if err := putSwarmsFirst(d.parent, ahead, named); err != nil {
 				return err
 			}
 		}
 		base, found := f.commonAncestor(d.parent, ahead[0].Catalog, d.restored)
 		descends := found && base.Stamp() == d.parent.Stamp() && ahead[0].Version > d.parent.Version
-		released := releaseHeldBack(d.parent, ahead)
+		released := d.releaseHeldBack(ahead, keep)
 		if keep == Swarms {
 			d.precautions = precautions{RevokedDonors: d.precautions.RevokedDonors}
 		}
@@ -91,6 +99,9 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		if keep == Swarms {
 			d.noteDismissed(ahead[0], ahead[1:])
 		}
+		if keep != Mine {
+			d.noteHeldBack(ahead)
+		}
 		done.Conflicts = d.conflicts
 		done.ByRetiredKey = len(ahead) > len(inForce)
 		if d.restored != (catalog.Stamp{}) {
@@ -100,6 +111,8 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		switch {
 		case dryRun:
 			return errUnchanged
+		case d.undecided != nil:
+			return d.undecided
 		case merelyBehind:
 			return d.adopt(ahead[0])
 		}
@@ -323,12 +336,12 @@ func (d *draft) sealJoinedCharter(copies []verifiedCopy, keep Side) error {
 	sides := append(slices.Clone(copies), verifiedCopy{Catalog: d.parent})
 	// The key stays only if it has not been retired, and every other key has.
 	mayBeRetired := slices.ContainsFunc(sides, func(side verifiedCopy) bool {
-		return (side.Epoch < charter.RetiredBefore) == (side.Key == charter.Key)
+		return charter.Retires(side.Charter) == (side.Key == charter.Key)
 	})
 	if noSigner != nil || mayBeRetired || charter.ListsTheft(charter.Key) {
 		charter.Epoch++
 		if keep == Mine {
-			charter.RetiredBefore = charter.Epoch
+			charter = d.retiringEarlierKeys(charter, copies...)
 		}
 		return d.recharterWithNewKey(charter)
 	}
@@ -345,9 +358,8 @@ func (d *draft) sealJoinedCharter(copies []verifiedCopy, keep Side) error {
 // mergeCharters returns what ours and theirs have each made of base, with the later of their epochs. If
 // both have appointed a key, it has ours. It keeps every theft.
 func mergeCharters(base, ours, theirs catalog.Charter) catalog.Charter {
-	c := ours
+	c := ours.WithRetirementsOf(theirs)
 	c.Epoch = max(ours.Epoch, theirs.Epoch)
-	c.RetiredBefore = max(ours.RetiredBefore, theirs.RetiredBefore)
 	c.Settled = max(ours.Settled, theirs.Settled)
 	for _, theft := range theirs.Thefts {
 		if !c.ListsTheft(theft.Key) {
