@@ -98,6 +98,8 @@ type Catalog struct {
 	// HeldBack names versions of models that the operator has published, but that this catalogue leaves
 	// out because no seed is running.
 	HeldBack []manifest.Hash `json:"held_back,omitempty"`
+	// HeldBackNames gives the model's name for each of those that is its latest version.
+	HeldBackNames map[manifest.Hash]string `json:"held_back_names,omitempty"`
 	// HeldBackAfter is the version that the swarm was thought to have when they began to wait, or zero if that is not known. See Follows.
 	HeldBackAfter uint64 `json:"held_back_after,omitzero"`
 
@@ -107,6 +109,10 @@ type Catalog struct {
 
 	// HasWithdrawn means that some model has been withdrawn, so that people may use a name which is not listed. It is never unset.
 	HasWithdrawn bool `json:"has_withdrawn,omitzero"`
+
+	// Nonce is drawn afresh by each change that bans, revokes, unenrols or withdraws. Without it, such a change that is repeated after a rollback
+	// would pass for the first one, which the swarm may have undone since.
+	Nonce string `json:"nonce,omitempty"`
 
 	// Charter is the decoded content of SealedCharter, which is the charter as the root key signed
 	// it. SetCharter sets both.

@@ -23,6 +23,9 @@ type rival struct {
 	file string
 }
 
+// isRival reports whether c conflicts with own, or is a thief's that nodes of 82c33128 keep in place of own. The latter is only reported.
+func isRival(c, own catalog.Catalog) bool { return c.Conflicts(own) || own.OverrulesByNameAlone(c) }
+
 func rivalFiles() []string {
 	files := []string{"rival.json"}
 	for len(files) < maxRivals {
@@ -68,15 +71,14 @@ func (l *Store) Rival() []byte {
 
 // RivalIsRetired reports whether there is a Rival, and the current catalogue has retired its key, and that of any other.
 func (l *Store) RivalIsRetired() bool {
-	rivals := *l.rivals.Load()
-	return len(rivals) > 0 && !slices.ContainsFunc(rivals, func(r rival) bool { return !l.Catalog().Retires(r.catalog.Charter) })
+	return l.Rival() != nil && len(l.RivalsInForce()) == 0
 }
 
 // RivalsInForce returns the catalogues that conflict with the current one, unless that has retired their keys, or declared them stolen.
 func (l *Store) RivalsInForce() (inForce []catalog.Catalog) {
 	own := l.Catalog()
 	for _, r := range *l.rivals.Load() {
-		if !own.Retires(r.catalog.Charter) {
+		if !own.Retires(r.catalog.Charter) && !own.OverrulesByNameAlone(r.catalog) {
 			inForce = append(inForce, r.catalog)
 		}
 	}
@@ -102,11 +104,18 @@ func (l *Store) Suspend(versions []manifest.ModelID) {
 	}
 }
 
+// Unenrolled returns the enrolled keys that do not count until the operator has joined the catalogue with its rival. The caller must
+// not change the list.
+func (l *Store) Unenrolled() []catalog.Key { return *l.unenrolled.Load() }
+
+// SetUnenrolled sets what Unenrolled returns.
+func (l *Store) SetUnenrolled(keys []catalog.Key) { l.unenrolled.Store(&keys) }
+
 func (l *Store) loadRivals(own catalog.Catalog) {
 	var rivals []rival
 	for _, file := range rivalFiles() {
 		envelope := l.folder.read(file)
-		if c, err := catalog.Verify(envelope, l.invite.Root); err == nil && c.Conflicts(own) {
+		if c, err := catalog.Verify(envelope, l.invite.Root); err == nil && isRival(c, own) {
 			rivals = append(rivals, rival{c, envelope, file})
 		}
 	}
@@ -133,7 +142,7 @@ func (l *Store) noteRival(c catalog.Catalog, envelope []byte) error {
 
 // rivalsBeside returns the rivals whose changes c does not include.
 func (l *Store) rivalsBeside(c catalog.Catalog) []rival {
-	return slices.DeleteFunc(slices.Clone(*l.rivals.Load()), func(r rival) bool { return c.Follows(r.catalog) })
+	return slices.DeleteFunc(slices.Clone(*l.rivals.Load()), func(r rival) bool { return c.Follows(r.catalog) && !isRival(r.catalog, c) })
 }
 
 func usesFile(rivals []rival, file string) bool {

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -45,6 +46,8 @@ type draft struct {
 	everConfirmed uint64
 	// conflicts is as in CaughtUp.
 	conflicts []string
+	// undecided asks the operator about the conflicts that CatchUp cannot settle. Only a dry run goes on without the answers.
+	undecided error
 	// newSigner is the key that the draft's charter appoints, if that is not the parent's.
 	newSigner catalog.Signer
 	// before holds the writes that the catalogue depends on. They are made once it has been signed,
@@ -93,6 +96,14 @@ func (f *Folder) update(edit func(*draft) error) error {
 		f.warn(ErrRetiredKey)
 	}
 	return err
+}
+
+// restrict is like update, for a change that takes something away which a later one may give back. See Catalog.Nonce.
+func (f *Folder) restrict(edit func(*draft) error) error {
+	return f.update(func(d *draft) error {
+		d.Nonce = rand.Text()
+		return edit(d)
+	})
 }
 
 // renewDiscard carries the parent's discard on, for as long as the draft's ancestors reach back to it. Beyond that, a donor could
@@ -145,6 +156,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		d.noteWithdrawals(d.parent)
 		retire(&d.Catalog, d.parent.Models...)
 		d.HeldBack = nil // The folder's own catalogue is never an interim one.
+		d.HeldBackNames = nil
 		d.HeldBackAfter = 0
 		signed, err := d.sign()
 		if err != nil {

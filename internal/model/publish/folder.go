@@ -60,6 +60,8 @@ type Folder struct {
 	check func() error
 	// warn reports what the operator should know of a change that has succeeded. See WithWarnings.
 	warn func(error)
+	// releaseStands holds what WithReleases was given.
+	releaseStands map[string]bool
 }
 
 func folderAt(dir string) *Folder {
@@ -187,7 +189,7 @@ func (d *draft) nameReusedIn(entry catalog.Model) uint64 {
 
 // Withdraw takes a model off the catalogue: its released version if it has one, or its staged one if it has had no other. Its GGUF files are left alone.
 func (f *Folder) Withdraw(name string) error {
-	return f.update(func(d *draft) error {
+	return f.restrict(func(d *draft) error {
 		if _, ok := d.Named(name); ok {
 			d.unlist(name)
 			return nil

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -13,12 +14,19 @@ import (
 // Where no copy can be moved and the missing ones only just fit, the last room must not be left with donors that hold the needy slices
 // already. So each round books a donor's room for each missing copy, and the copy may go elsewhere only into room that no other has
 // booked. A donor that is refused a copy therefore has others to fetch, and never idles for a slow one (journal/room-without-trust.md).
+//
+// Only empty room is booked. A donor also offers a retired model's, but finds out only when it needs that whether it may delete any.
 
 const (
 	// maxBookingSteps bounds the search for one set of bookings. The copies that it leaves without one may go to any donor.
 	maxBookingSteps = 1 << 18
 	// maxBookedSlices is how many slices those steps are enough for. While more are needy, none is booked.
 	maxBookedSlices = maxBookingSteps / sampledTakers / wire.Floor
+
+	// A slice that is down to one copy waits for a busy donor only if that finishes each repair within promptRepair, and has at most
+	// maxBatches times as many such slices booked as it has orders. Together they bound the wait at about 40 s.
+	promptRepair = 4 * time.Second
+	maxBatches   = 10
 )
 
 // A claim says why a slice lacks a promised copy. Each kind is booked as if there were no other, so that no repair yields to a new model.
@@ -52,6 +60,8 @@ type bookings struct {
 	steps int
 	// searched holds the disks whose bookings have been tried elsewhere, since a copy was last booked.
 	searched map[*bookedDisk]bool
+	// complete means that every missing copy has found a place.
+	complete bool
 }
 
 type bookedDisk struct {
@@ -59,11 +69,20 @@ type bookedDisk struct {
 	// booked lists the copies while the bookings are being made, and next is the position of the one that was last tried elsewhere.
 	booked []*index.Slice
 	next   int
-	// keptBytes is the size of the booked copies, and of the reserve if they may not use that.
+	// keptBytes is the size of the booked copies, and of the room that they may not use.
 	keptBytes int64
+	// endangered counts the booked slices that have at most one copy.
+	endangered int
 }
 
 func (d *bookedDisk) unbookedBytes() int64 { return d.roomBytes - d.keptBytes }
+
+// isPrompt reports whether d will soon have come to all its endangered slices.
+func (d *bookedDisk) isPrompt(now time.Time) bool {
+	slow := func(t *index.Task) bool { return t.Class == wire.ClassRepair && t.Age(now) >= promptRepair }
+	shortQueue := d.slots[repairLane] > 0 || d.endangered <= maxBatches*len(d.Tasks())
+	return shortQueue && !slices.ContainsFunc(d.Tasks(), slow)
+}
 
 // mayStrandRoom reports whether a missing copy could be left with no place, if each donor had only some of its room. None can if they
 // would all fit without the two roomiest donors or networks, since no more than those can be ruled out for a slice.
@@ -74,7 +93,7 @@ func (r *round) mayStrandRoom(roomBytes func(*index.Peer) int64) bool {
 	var rooms []int64
 	byNetwork := make(map[netip.Prefix]int64)
 	for _, t := range r.takers.all {
-		sureBytes := max(min(t.roomBytes, roomBytes(t.Peer))-r.largestMissingBytes, 0)
+		sureBytes := max(min(t.roomBytes-t.ObsoleteBytes, roomBytes(t.Peer))-r.largestMissingBytes, 0)
 		rooms = append(rooms, sureBytes)
 		byNetwork[t.Network] += sureBytes
 	}
@@ -103,8 +122,9 @@ func (r *round) bookingsFor(s *index.Slice) *bookings {
 	// The order differs in each round, so that no copy waits long for a slow donor if another will do.
 	for _, i := range r.rng.Perm(len(r.takers.all)) {
 		d := &bookedDisk{taker: &r.takers.all[i]}
+		d.keptBytes = d.ObsoleteBytes
 		if kind != repairClaim && r.x.ReserveIsKept {
-			d.keptBytes = reserveBytes(d.Peer)
+			d.keptBytes = max(d.keptBytes, reserveBytes(d.Peer))
 		}
 		b.diskOf[d.taker] = d
 		if d.unbookedBytes() > 0 {
@@ -116,10 +136,13 @@ func (r *round) bookingsFor(s *index.Slice) *bookings {
 		return b
 	}
 	slices.SortFunc(needy, func(a, b *index.Slice) int { return cmp.Compare(b.Bytes(), a.Bytes()) })
+	b.complete = true
 	for _, s := range needy {
 		for range r.floor - r.pool.Copies(s) - r.pool.Incoming(s) {
 			if b.find(s) {
 				clear(b.searched)
+			} else {
+				b.complete = false
 			}
 		}
 	}
@@ -195,28 +218,42 @@ func (b *bookings) mayBook(d *bookedDisk, s *index.Slice) bool {
 }
 
 func (b *bookings) book(d *bookedDisk, s *index.Slice) {
-	d.keptBytes += s.Bytes()
+	b.tally(d, s, 1)
 	b.places[s] = append(b.places[s], d)
 }
 
 func (b *bookings) cancel(d *bookedDisk, s *index.Slice) {
-	d.keptBytes -= s.Bytes()
+	b.tally(d, s, -1)
 	b.places[s] = slices.DeleteFunc(b.places[s], func(other *bookedDisk) bool { return other == d })
 }
 
-// isBookedForOthers reports whether the next copy of s, which is at a level, must leave t's room to other slices. That is so only if
-// it can have a place of its own instead.
+func (b *bookings) tally(d *bookedDisk, s *index.Slice, change int) {
+	d.keptBytes += int64(change) * s.Bytes()
+	if b.pool.Copies(s) <= 1 {
+		d.endangered += change
+	}
+}
+
+// isBookedForOthers reports whether the next copy of s, which is at a level, must leave t's empty room to other slices. That is so only
+// if it can have a place of its own instead. A slice that is down to one copy yields only briefly, and only if every repair then fits.
 func (r *round) isBookedForOthers(t *taker, s *index.Slice, level int, v vacancy) bool {
-	endangered := r.lostCopy(s) && level < r.floor-1
-	if !r.booksRoom || level >= r.floor || endangered {
+	if !r.booksRoom || level >= r.floor {
+		return false
+	}
+	v.inReserve = mayUseReserve(r.x, s, level)
+	v.displaces = false
+	if !t.fits(s, v) {
 		return false
 	}
 	b := r.bookingsFor(s)
 	if d := b.diskOf[t]; d.unbookedBytes() >= s.Bytes() || slices.Contains(b.places[s], d) {
 		return false
 	}
-	v.inReserve = mayUseReserve(r.x, s, level)
-	return slices.ContainsFunc(b.places[s], func(d *bookedDisk) bool { return d.fits(s, v) && !d.reserved && mayHold(r.pool, d.Peer, s) })
+	endangered := r.lostCopy(s) && level < r.floor-1
+	return slices.ContainsFunc(b.places[s], func(d *bookedDisk) bool {
+		worthWaiting := !endangered || (b.complete && d.isPrompt(r.now))
+		return worthWaiting && d.fits(s, v) && !d.reserved && mayHold(r.pool, d.Peer, s)
+	})
 }
 
 // noteOrder ends one booking of s, which t has been ordered to fetch.
