@@ -114,21 +114,15 @@ func (f *File) wait() time.Duration {
 	return time.Until(f.busyUntil)
 }
 
-// StatedWait returns how much longer the server has asked to be left alone, if that is long but worth waiting out. Otherwise it returns zero.
+// StatedWait returns how much longer the server has asked to be left alone, if that is worth waiting out. Otherwise it returns zero.
+// A wait that has just ended still counts as minWait, since the server may ask for one short wait after another.
 func (f *File) StatedWait() time.Duration {
-	if wait := f.wait(); wait > maxBackoff && wait <= maxWait {
-		return wait
-	}
-	return 0
-}
-
-// ShortStatedWait returns the server's latest Retry-After, if that is short, and is running or has just ended.
-// Otherwise it returns zero.
-func (f *File) ShortStatedWait() time.Duration {
+	wait := f.wait()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.askedWait <= maxLimitWait && time.Since(f.busyUntil) < briefWait {
-		return f.askedWait
+	isStated := wait > maxBackoff || (f.askedWait > 0 && wait > -briefWait)
+	if isStated && wait <= maxWait {
+		return max(wait, minWait)
 	}
 	return 0
 }

@@ -168,7 +168,7 @@ func (x webServers) excuse(f *fetch) {
 		f.patience.seedBusy()
 	}
 	if isPull := f.class == wire.ClassPrefetch; isPull {
-		f.patience.webBusy(s.AskedWait())
+		f.patience.webBusy(s.StatedWait())
 	}
 }
 

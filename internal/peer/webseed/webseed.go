@@ -90,14 +90,6 @@ func (s *Server) StatedWait() (wait time.Duration) {
 	return wait
 }
 
-// AskedWait is like StatedWait, but also counts a short wait, which the server may ask for again and again.
-func (s *Server) AskedWait() (wait time.Duration) {
-	for _, f := range s.files {
-		wait = max(wait, f.StatedWait(), f.ShortStatedWait())
-	}
-	return wait
-}
-
 // Ping fetches one byte, which shows that the server is up and supports range requests. Any part of a split model will
 // do, since one that has gone or changed says nothing of the others.
 func (s *Server) Ping(ctx context.Context) (route httprange.Route, err error) {
