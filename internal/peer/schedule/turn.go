@@ -145,7 +145,7 @@ func (d *downloader) starvationSince(progressAt instant) float64 {
 }
 
 // extraStarvationS returns the starvation that is to be claimed at one source, beyond the whole node's (starvationS).
-// While this node's own chat waits, its pulls queue behind that, and need none.
+// While this node's own chat waits, its pulls share that, and need no more.
 func (d *downloader) extraStarvationS(n *neighbour) float64 {
 	if d.chatWaits() {
 		return max(0, d.hurriedStarvationS(n)-d.starvationS())
@@ -188,7 +188,7 @@ func (d *downloader) urgencyDue(n *neighbour) bool {
 		return false
 	}
 	chatStarves := d.starvationS() > 0 && n.ahead(wire.ClassDemand) > 0
-	return chatStarves || d.extraStarvationS(n) > 0
+	return chatStarves || d.extraStarvationS(n) > 0 || d.pullStarvationS(n) > 0
 }
 
 // cause returns what the chat is waiting for, judging by its most urgent want.
