@@ -15,7 +15,7 @@ func (p *Peer) findNearby(standIns standin.Config) {
 	// A chatter stays private for as long as it has private slices, whatever the settings say, so its donor keeps quiet as long.
 	private := p.cfg.Private || (p.role == wire.Donor && p.cfg.SiblingDir != "" && HoldsPrivateSlices(p.cfg.SiblingDir))
 	announces := p.cfg.LAN && !private && slices.ContainsFunc(p.metadata.Trackers(), isOffThisMachine)
-	if p.cfg.LAN && !private && p.role == wire.Chatter {
+	if !private && p.role == wire.Chatter {
 		standin.ServeNearby(p.ctx, standIns)
 	}
 	if !announces && len(p.cfg.NamedPeers) == 0 {

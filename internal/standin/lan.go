@@ -114,7 +114,7 @@ func readUntil[M wire.Message](cfg Config, r *wire.Reader) (none M, _ error) {
 }
 
 // ServeNearby has a chatter, which runs no Server, pass on its catalogue and manifests. It answers only its own machine, and
-// those who have shown on the LAN that they have the invite.
+// those who have shown from a private network that they have the invite.
 func ServeNearby(ctx context.Context, cfg Config) {
 	const maxVisitors = 4
 	visitors := make(chan struct{}, maxVisitors)
@@ -123,7 +123,9 @@ func ServeNearby(ctx context.Context, cfg Config) {
 		defer cancel()
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
 		ip := conn.From().Addr()
-		isMember := ip.IsLoopback() || cfg.Host.Nearby().Has(conn.Remote(), ip)
+		// A chatter that has no-lan hears no announcement. But a closed swarm's gate lets in only those who show an invite.
+		showedInvite := cfg.Metadata.Catalog().Closed && (ip.IsPrivate() || ip.IsLinkLocalUnicast())
+		isMember := ip.IsLoopback() || showedInvite || cfg.Host.Nearby().Has(conn.Remote(), ip)
 		if !isMember || conn.Path() != network.Direct {
 			return
 		}

@@ -20,6 +20,7 @@ func TestMembersOnTheLAN(t *testing.T) {
 	for name, test := range map[string]func(*swarm){
 		"the line is down":  lineIsDown,
 		"named by the user": namedByTheUser,
+		"named with no-lan": namedWithNoLAN,
 		"outside the caps":  outsideTheCaps,
 		"who keeps quiet":   whoKeepsQuiet,
 	} {
@@ -59,6 +60,14 @@ func namedByTheUser(s *swarm) {
 		laptop.run("kestrel config peer " + nas.at.Addr.String() + port)
 		laptop.chats("kestrel run model --private --join " + s.invite)
 	}
+}
+
+func namedWithNoLAN(s *swarm) {
+	router, nas := s.homeWithNAS("--no-lan")
+	check(s.t, router.Nft(cutLine))
+	laptop := s.terminal(s.behind(router))
+	laptop.run("kestrel config peer " + nas.at.Addr.String() + ":" + peerPort)
+	laptop.chats("kestrel run model --join " + s.invite)
 }
 
 // At these caps, a slice would take over ten minutes.
