@@ -26,7 +26,8 @@ const (
 )
 
 // dialCircuit gets a relayed stream to a peer, through any tracker that this node has a session with.
-func (cn *connector) dialCircuit(ctx context.Context, to wire.PeerID) (*transport.Stream, error) {
+// It reaches that tracker by dial.
+func (cn *connector) dialCircuit(ctx context.Context, to wire.PeerID, dial dialer) (*transport.Stream, error) {
 	h := cn.host
 	ctx, cancel := context.WithTimeout(ctx, circuitTimeout)
 	defer cancel()
@@ -37,7 +38,7 @@ func (cn *connector) dialCircuit(ctx context.Context, to wire.PeerID) (*transpor
 		if l.session != nil && l.session.silentFor() < wire.Silence {
 			relay := l.session.locate(l.tracker)
 			tries = append(tries, try{relayWait, func(ctx context.Context) (*transport.Stream, error) {
-				return cn.dialThrough(ctx, relay, to)
+				return cn.dialThrough(ctx, relay, to, dial)
 			}})
 		}
 	}
@@ -45,9 +46,9 @@ func (cn *connector) dialCircuit(ctx context.Context, to wire.PeerID) (*transpor
 	return first(ctx, tries...)
 }
 
-func (cn *connector) dialThrough(ctx context.Context, relay wire.Peer, to wire.PeerID) (*transport.Stream, error) {
+func (cn *connector) dialThrough(ctx context.Context, relay wire.Peer, to wire.PeerID, dial dialer) (*transport.Stream, error) {
 	h := cn.host
-	leg, err := cn.dialAddrs(ctx, relay.ID, relay.Addrs, cn.dialForWeights)
+	leg, err := cn.dialAddrs(ctx, relay.ID, relay.Addrs, dial)
 	if err != nil {
 		return nil, err
 	}

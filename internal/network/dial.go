@@ -59,7 +59,7 @@ func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts D
 	mayRelay := opts.AllowRelay && ctx.Err() == nil
 	if err != nil && mayRelay {
 		path = Relayed
-		p, err = h.connector.dialCircuit(ctx, to.ID)
+		p, err = h.connector.dialCircuit(ctx, to.ID, h.connector.dialForWeights)
 		if err != nil && r.failedBefore && ctx.Err() == nil {
 			// Nothing else is left, so the ways that failed earlier are tried afresh. They may only have lost some packets.
 			p, path, err = h.connector.connect(ctx, to, h.connector.fullRouteTo(to), protocol)

@@ -22,7 +22,7 @@ func TestOnlyWillingTrackersCarryCircuits(t *testing.T) {
 	unwilling, willing := w.tracker(Config{NoRelay: true}), w.tracker(Config{})
 	hosts := w.peers(symmetric, symmetric, dialable)
 	for name, relay := range map[string]*Host{"a tracker that opted out": unwilling, "a volunteer": hosts[2]} {
-		if _, err := hosts[0].connector.dialThrough(t.Context(), relay.Self(), hosts[1].id); err == nil {
+		if _, err := hosts[0].connector.dialThrough(t.Context(), relay.Self(), hosts[1].id, hosts[0].connector.dialForWeights); err == nil {
 			t.Errorf("%s carried a circuit", name)
 		}
 	}
@@ -66,7 +66,7 @@ func TestALyingRelayIsFoundOut(t *testing.T) {
 	})
 	relay := wire.Peer{ID: idOf(key), Addrs: []string{liar.Addr().String()}}
 	w.nats[relay.ID] = dialable
-	if _, err := caller.connector.dialThrough(t.Context(), relay, wire.PeerID{1}); err == nil {
+	if _, err := caller.connector.dialThrough(t.Context(), relay, wire.PeerID{1}, caller.connector.dialForWeights); err == nil {
 		t.Error("the relay passed for the target")
 	}
 	select {
@@ -80,7 +80,8 @@ func TestARelayIsNoOpenProxy(t *testing.T) {
 	w := newWorld(t)
 	outsider := w.start(dialable, Config{})
 	tracker := w.tracker(Config{})
-	if _, err := w.peers(dialable)[0].connector.dialThrough(t.Context(), tracker.Self(), outsider.id); err == nil {
+	caller := w.peers(dialable)[0]
+	if _, err := caller.connector.dialThrough(t.Context(), tracker.Self(), outsider.id, caller.connector.dialForWeights); err == nil {
 		t.Error("reached a node outside the swarm")
 	}
 }

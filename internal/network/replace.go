@@ -19,3 +19,15 @@ func (h *Host) RedialOverTCP(ctx context.Context, id wire.PeerID, addr netip.Add
 	}
 	return h.open(p, Exchange, Direct)
 }
+
+// RedialThroughRelay is like RedialOverTCP, for a peer that answers no dial. A tracker relays the connection, and is reached over TCP.
+func (h *Host) RedialThroughRelay(ctx context.Context, id wire.PeerID) (Conn, error) {
+	if h.Paused() {
+		return nil, ErrPaused
+	}
+	p, err := h.connector.dialCircuit(ctx, id, h.connector.dialTCP)
+	if err != nil {
+		return nil, err
+	}
+	return h.open(p, Exchange, Relayed)
+}

@@ -12,6 +12,6 @@
 If part of a chunk had come, the line may really be that slow, so the fetch's deadline starts afresh.
 Our first rule also required such a part. It failed 3 of 21 runs, in which no part of a chunk was ever reported. This one passed 48 of 48.
 
-**Cost.** By default 20 s are lost, and again for a later fetch that only a new neighbour can serve. A line of under 100 kbit/s loses the same once. A wait for a slice that nobody has can move a few sound connections to TCP, since cancelled asks count as owed. A holder that can be reached only by a reverse call, a punch or a relay is not helped.
+**Cost.** By default 20 s are lost, and again for a later fetch that only a new neighbour can serve. A line of under 100 kbit/s loses the same once. A wait for a slice that nobody has can move a few sound connections to TCP, since cancelled asks count as owed. A holder that can be reached only by a reverse call, a punch or a relay is [helped only later](throttled-udp-fails-a-chat-behind-nat.md).
 
 **Test.** `TestAConnectionThatServesBadlyIsReplaced`, and the script `throttled-udp-fails-chat-though-tcp-works`.

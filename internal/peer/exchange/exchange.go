@@ -129,6 +129,8 @@ type Exchange struct {
 	heldUpNotedAt time.Time
 	// suggestedAt is when the members on the LAN were last suggested to the scheduler.
 	suggestedAt time.Time
+	// detouring means that a relay is being dialled, to replace a direct link.
+	detouring bool
 	// helpHalted means that the owner's limits forbid fetching slices for others just now.
 	helpHalted bool
 	// fetchingManifest means that a model's manifest is being fetched because a neighbour wished for its slices.

@@ -116,7 +116,7 @@ func (x *Exchange) tick(f *fetch) {
 	}
 	chunkBytes := facts{x}.Slice(f.missing[0]).ChunkBytes
 	excused := f.patience.waitsForCap(x.cfg.Patience/patienceTicks, x.sched.DownloadCap, chunkBytes)
-	exhausted := !excused && f.patience.tick()
+	exhausted := !excused && f.patience.tick() && !x.tryRelay(f)
 	withdrawnAt := slices.IndexFunc(f.missing, func(ref manifest.Ref) bool {
 		_, listed := x.cfg.Metadata.Model(ref.Model)
 		return x.outOfReach(f, ref) || (exhausted && !listed && !f.cutOff)

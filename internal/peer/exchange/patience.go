@@ -22,6 +22,8 @@ const (
 	capChunks = 4
 	// hurryTicks is how long a chat may receive nothing before its slices go ahead of other chats'. By default it is 20 s.
 	hurryTicks = patienceTicks / 3
+	// relayTicks is how much longer a fetch waits, once its last resort has been a relay. By default it is 12 s.
+	relayTicks = patienceTicks / 5
 	// maxWebWait is how long after its last chunk a pull still waits out a web server's limit. The hub's lasts five minutes.
 	maxWebWait = 10 * time.Minute
 	// minWebBytesPerS is the least rate at which a web server is given the time to send a whole slice. It is 1 Mbit/s.
@@ -52,6 +54,8 @@ type patience struct {
 	nodeBytesAt int
 	// suspected means that suspectsThrottling has returned true since the last verified chunk.
 	suspected bool
+	// triedRelay means that the deadline has been extended for a relay since the last verified chunk.
+	triedRelay bool
 }
 
 func (p *patience) chunkCame() { *p = patience{movedAt: time.Now()} }
@@ -79,6 +83,16 @@ func (p *patience) suspectsThrottling(nodeBytes int64) bool {
 	}
 	p.suspected = true
 	return true
+}
+
+// mayTryRelay reports whether the node has had no chunk of any slice during a whole patience, and no relay has been tried.
+func (p *patience) mayTryRelay() bool {
+	return !p.triedRelay && p.sinceChunk-p.nodeBytesAt >= patienceTicks
+}
+
+func (p *patience) relayTried() {
+	p.triedRelay = true
+	p.sinceProgress -= relayTicks
 }
 
 // unverifiedCame notes bytes from a web server that cannot be verified yet. They do not reset the deadline, since a server could

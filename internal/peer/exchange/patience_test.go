@@ -154,3 +154,25 @@ func TestAPullWaitsOutAWebServersLimitUnlessThatNeverEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayIsTriedOnceAndOnlyIfTheWholeNodeHasHadNothing(t *testing.T) {
+	for othersGetChunks, want := range map[bool]time.Duration{true: 62 * time.Second, false: 74 * time.Second} {
+		var p patience
+		var nodeBytes int64
+		waited := DefaultPatience / patienceTicks
+		for ; waited < time.Hour; waited += DefaultPatience / patienceTicks {
+			if othersGetChunks {
+				nodeBytes++
+			}
+			p.suspectsThrottling(nodeBytes)
+			if exhausted := p.tick(); exhausted && p.mayTryRelay() {
+				p.relayTried()
+			} else if exhausted {
+				break
+			}
+		}
+		if waited != want {
+			t.Errorf("the fetch gave up after %v, want %v", waited, want)
+		}
+	}
+}
