@@ -24,6 +24,19 @@ The old version must stop in the first. It should go on in the second, where nob
 
 The last passed every script that we had. Within minutes an outside test found the history that we had thought too rare. A server that has once been moved publishes while `host` is stopped, and is later restored. The second tracker took the true side for the stale one, and gave three newcomers the old version. A stale original folder still stopped the model.
 
+## Keeping a refused change from getting out
+
+If the stale change never left its folder, nobody would have to judge it. Two prototypes tried that on the real programs.
+
+| prototype | what happened |
+|---|---|
+| The seed asks the trackers first, and keeps a replacement to itself if one has a rival. | The chat of `refused-change-stops-a-model-at-the-second-tracker` worked. In its twin, the true server publishes while `host` is stopped, and a spare gives the second tracker a ban. All six newcomers of two runs then got the replaced version. |
+| `publish` replaces nothing unless a tracker answers. | The three scripts can no longer make their change. But if `host` starts before `publish`, the restored server's own tracker answers, and the model stops as before. It also forbids what the guide allows. |
+
+In the other two scripts, the stale seed starts while no tracker is up. To mend those, a seed would have to withhold every replacement for as long as the trackers are down. An up-to-date spare would then hand out the old version in the very outage for which it is kept.
+
+The twin is a race today. In four of seven runs the seed took the swarm's catalogue before it had read its own folder. No tracker then heard of the replacement, and newcomers got the old version, marked as unconfirmed, while `/healthz` asked for `catch-up`.
+
 ## What it costs
 
 A replacement in a stale folder [stops that model](bugs/refused-change-from-a-spare-stops-a-model.md) until `catch-up`, which `/healthz`, the log and the chat's error all name.

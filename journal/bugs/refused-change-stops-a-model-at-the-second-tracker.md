@@ -8,6 +8,6 @@
 
 **Cause.** Every tracker suspends what a rival has replaced, since [nothing can show it which side is the stale one](../which-side-of-a-fork-is-stale.md).
 
-**What was tried.** For a while only a node beside the operator's folder suspended anything. That [handed out replaced versions](second-tracker-hands-out-what-it-knows-is-replaced.md), which is worse, and was undone.
+**What was tried.** For a while only a node beside the operator's folder suspended anything. That [handed out replaced versions](second-tracker-hands-out-what-it-knows-is-replaced.md), which is worse, and was undone. A seed that [hands its catalogue over only if no tracker has a rival](../which-side-of-a-fork-is-stale.md#keeping-a-refused-change-from-getting-out) mended this case, and had the same fault.
 
 **Test.** The script `refused-change-stops-a-model-at-the-second-tracker` shows it.

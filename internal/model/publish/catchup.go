@@ -184,7 +184,7 @@ func (d *draft) adopt(newer verifiedCopy) error {
 func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	joined := d.parent
 	parents := []catalog.Catalog{d.parent}
-	var removedTrackers, bannedEarlier []wire.PeerID
+	var removedTrackers, removedSeeds, bannedEarlier []wire.PeerID
 	var ownTrackers, addedTrackers []wire.Peer
 	var revokedForTheft []catalog.Key
 	for i, theirs := range copies {
@@ -245,6 +245,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		}
 		if keepsBoth := keep != Mine && keep != Swarms; keepsBoth {
 			theirs.Retired = d.settleDropped(parted, joined, theirs.Catalog)
+			removedSeeds = union(removedSeeds, seedsLeftBehind(parted, d.parent, theirs.Catalog)...)
 		}
 		// A withdrawal stands whichever side is kept, unless that side lists the version.
 		retired := mergeRetired(parted, joined, theirs.Catalog)
@@ -265,7 +266,6 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	}
 	// A revocation is never undone, whichever side is kept. Nor is the removal of a seed or a tracker, whose key may have been
 	// stolen. A retired key's changes count only if they are taken.
-	var removedSeeds []wire.PeerID
 	// The exception is a donor's id that was revoked with every other key, and that Vouch has taken back since the sides parted.
 	enrolledAgain := without(revokedForTheft, without(revokedForTheft, joined.ValidEnrolled()...)...)
 	for _, side := range append(withoutRetired(d.parent, copies), verifiedCopy{Catalog: d.parent}) {

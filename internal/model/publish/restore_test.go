@@ -302,3 +302,26 @@ func TestDeclaringATheftDoesNotOverwriteASpareCatalogueThatIsAhead(t *testing.T)
 		t.Error("the advice loses the ban")
 	}
 }
+
+func TestAJoinOfTwoMovesBansTheSeedThatWasLeftBehind(t *testing.T) {
+	const addr = "swarm.example:4101"
+	first, second, third, elsewhere := wire.PeerID{11}, wire.PeerID{12}, wire.PeerID{13}, wire.PeerID{14}
+	stay := func(trackers []wire.Peer) ([]wire.Peer, error) { return trackers, nil }
+	for _, swarmHasMoved := range []bool{true, false} {
+		swarm := newFolder(t)
+		check(t, swarm.ListSeed(first, wire.PeerID{}, addr))
+		f := backUp(t, swarm)
+		if swarmHasMoved {
+			check(t, swarm.MoveServer(stay, first, second))
+		} else {
+			check(t, swarm.ListSeed(second, wire.PeerID{}, "")) // A second seed inherits the first one's address.
+		}
+		check(t, swarm.ListSeed(elsewhere, wire.PeerID{}, "other.example:4101"), f.MoveServer(stay, first, third))
+		must(hearing(f, swarm).CatchUp(Unchosen, false))
+		c := must(f.Catalog())
+		ended := !c.IsOperator(second) && slices.Contains(c.BannedPeers, second)
+		if ended != swarmHasMoved || !c.IsOperator(third) || !c.IsOperator(elsewhere) {
+			t.Errorf("after %t for the swarm's move: %q", swarmHasMoved, facts(c))
+		}
+	}
+}

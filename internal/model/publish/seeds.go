@@ -155,6 +155,21 @@ func (f *Folder) RemoveSeed(id wire.PeerID) error {
 	})
 }
 
+// seedsLeftBehind returns the seeds that theirs has put in the place of one which ours has replaced too, at the same address. Ours is
+// where the server is now, as in mergeTrackers.
+func seedsLeftBehind(base, ours, theirs catalog.Catalog) (left []wire.PeerID) {
+	for _, replaced := range without(base.Seeds, slices.Concat(ours.Seeds, theirs.Seeds)...) {
+		addr := base.SeedAddrs[replaced]
+		successors := func(c catalog.Catalog) []wire.PeerID {
+			return slices.DeleteFunc(without(c.Seeds, base.Seeds...), func(id wire.PeerID) bool { return c.SeedAddrs[id] != addr })
+		}
+		if addr != "" && len(successors(ours)) > 0 {
+			left = union(left, without(successors(theirs), ours.Seeds...)...)
+		}
+	}
+	return left
+}
+
 // banStolen bans the ids of nodes whose keys others may have, as far as there is room. A node that is later started
 // with such a key, as from a backup, then knows to make another.
 func (d *draft) banStolen(ids ...wire.PeerID) {
