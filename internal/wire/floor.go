@@ -19,7 +19,7 @@ func ReserveBytes(diskBytes int64) int64 { return diskBytes / 20 }
 // so evictions cannot take a slice below the Floor, however many are ordered at
 // once and by whom. That holds only if every node ranks alike, so the ranking
 // is part of the protocol. It differs for each slice, so that no donor is stuck
-// with everything.
+// with everything. A pinned copy (Custody) counts whatever its rank.
 //
 // Where donors are enrolled, the witnesses must have Floor different enrolled invites.
 // A donor that is not enrolled is nobody's witness, so every enrolled one outranks it.

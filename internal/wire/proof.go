@@ -54,7 +54,7 @@ type Verified struct {
 type Custody struct {
 	// Imported means that the slice lies in a file of the witness's owner, which any other program may delete.
 	Imported bool
-	// Pinned means that no tracker can have the copy evicted.
+	// Pinned means that no tracker can have the copy evicted, or that none needs to. It counts for a donor of any rank.
 	Pinned bool
 }
 

@@ -30,6 +30,13 @@ func full(t *testing.T, n int) (*trackertest.Swarm, *manifest.Manifest, []*track
 	return s, m, donors
 }
 
+// leaveNoRoom lowers donors' caps to a model's size, so that their copies are not pinned.
+func leaveNoRoom(m *manifest.Manifest, donors []*trackertest.Node) {
+	for _, n := range donors {
+		n.Store.Room.SetLimits(m.Bytes(), 0)
+	}
+}
+
 // ranked returns nodes by their rank for a slice, highest first.
 func ranked(slice manifest.Slice, nodes []*trackertest.Node) []*trackertest.Node {
 	return slices.SortedFunc(slices.Values(nodes), func(a, b *trackertest.Node) int {
@@ -51,6 +58,7 @@ func evict(t *testing.T, d *trackertest.Node, ref manifest.Ref, witnesses ...*tr
 func TestDonorDeletesOnlyOnThreeProofsFromAbove(t *testing.T) {
 	t.Parallel()
 	_, m, donors := full(t, 5)
+	leaveNoRoom(m, donors)
 	for i, c := range []struct {
 		name    string
 		prepare func(r []*trackertest.Node, slice manifest.Slice)
@@ -83,6 +91,32 @@ func TestDonorDeletesOnlyOnThreeProofsFromAbove(t *testing.T) {
 		evict(t, r[c.evictor], m.Ref(i), witnesses...)
 		if deleted := !r[c.evictor].Store.Has(slice.Hash); deleted != c.deleted {
 			t.Errorf("%s: deleted is %v", c.name, deleted)
+		}
+	}
+}
+
+func TestADonorWithRoomForEverythingIsAWitnessWhateverItsRank(t *testing.T) {
+	t.Parallel()
+	_, m, donors := full(t, 4)
+	r := ranked(m.Slice(1), donors)
+	leaveNoRoom(m, r[:3])
+	if evict(t, r[2], m.Ref(1), r[0], r[1], r[3]); r[2].Store.Has(m.Slice(1).Hash) {
+		t.Error("the full donor keeps its spare copy")
+	}
+}
+
+func TestDonorsWithRoomForEverythingThatAllEvictAtOnceKeepTheFloor(t *testing.T) {
+	t.Parallel()
+	_, m, donors := full(t, 5)
+	for i := range m.Len() {
+		var evictions sync.WaitGroup
+		for _, d := range donors {
+			evictions.Go(func() { evict(t, d, m.Ref(i), donors...) })
+		}
+		evictions.Wait()
+		lacks := func(d *trackertest.Node) bool { return !d.Store.Has(m.Slice(i).Hash) }
+		if holders := slices.DeleteFunc(slices.Clone(donors), lacks); len(holders) < wire.Floor {
+			t.Errorf("slice %d is left with %d copies", i, len(holders))
 		}
 	}
 }

@@ -18,6 +18,7 @@ func TestDonorsThatWereVouchedForEvictOnlyByRankAndOnEachOthersWord(t *testing.T
 	}
 	s.Trackers[0].Stop()
 	impersonateWitness(stranger)
+	leaveNoRoom(m, donors)
 
 	for i := range m.Len() {
 		hash := m.Slice(i).Hash

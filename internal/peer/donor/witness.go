@@ -43,5 +43,18 @@ func (d *Donor) examineWitness(ctx context.Context, claim audit.Claim) (audit.Te
 func (d *Donor) custody(hash manifest.Hash) wire.Custody {
 	imported := d.cfg.Store.Imports.Linked(hash)
 	slice := d.about(hash)
-	return wire.Custody{Imported: imported, Pinned: imported || slice.Mirrored || slice.OfOtherSwarm}
+	return wire.Custody{Imported: imported, Pinned: imported || slice.Mirrored || slice.OfOtherSwarm || d.hasRoomForEverything()}
+}
+
+// hasRoomForEverything reports whether the donor could keep every listed model, and still have room. No eviction there would help
+// a repair, so a spare copy could never make way if this donor's copy, being of the lowest rank, were the only one that might go.
+//
+// Such a donor therefore calls its copies pinned, although it would obey an eviction. The marks keep the floor all the
+// same: whichever donor is the last to mark a slice relies on three that have not marked it.
+func (d *Donor) hasRoomForEverything() bool {
+	var listedBytes int64
+	for _, m := range d.cfg.Metadata.Models() {
+		listedBytes += m.Bytes()
+	}
+	return d.cfg.Store.Room.CapacityBytes() > listedBytes
 }

@@ -41,6 +41,8 @@ type unevenWorld struct {
 	pending []placement.Order
 	// mirrors refuse every eviction. If there are any, the other donors also check the ranks of their witnesses.
 	mirrors []*index.Peer
+	// roomy donors call their copies pinned, but obey evictions.
+	roomy []*index.Peer
 	// moves counts the copies that have been fetched or deleted.
 	moves int
 }
@@ -61,7 +63,7 @@ func (w *unevenWorld) publishLumpy(count, times int) {
 
 // carryOut has a donor report on an order, for every model that lists the slice.
 func (w *unevenWorld) carryOut(o placement.Order) {
-	if ref := o.Slice.Ref(); len(w.mirrors) > 0 && o.Evict && isRefused(o, w.mirrors) {
+	if ref := o.Slice.Ref(); len(w.mirrors) > 0 && o.Evict && isRefused(o, w.mirrors, w.roomy...) {
 		w.tell(o.Donor, wire.News{Model: ref.Model, Failed: []uint32{ref.Index}})
 		return
 	}

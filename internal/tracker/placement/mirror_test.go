@@ -1,13 +1,11 @@
 package placement_test
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -51,9 +49,9 @@ func TestSpareCopiesMakeWayBesideMirrors(t *testing.T) {
 }
 
 // isRefused reports whether a donor would refuse an eviction, if some donors' copies are pinned.
-func isRefused(o placement.Order, pinned []*index.Peer) bool {
+func isRefused(o placement.Order, pinned []*index.Peer, roomy ...*index.Peer) bool {
 	witnesses := slices.DeleteFunc(slices.Clone(o.Witnesses), func(p *index.Peer) bool {
-		return !slices.Contains(pinned, p) && !wire.Outranks(o.Slice.Hash(), p.ID, o.Donor.ID)
+		return !slices.Contains(slices.Concat(pinned, roomy), p) && !wire.Outranks(o.Slice.Hash(), p.ID, o.Donor.ID)
 	})
 	return slices.Contains(pinned, o.Donor) || len(witnesses) < wire.Floor
 }
@@ -82,28 +80,28 @@ func TestNoCopiesGoRoundInCirclesBesideFullMirrors(t *testing.T) {
 }
 
 func TestSpareCopiesMakeWayBesideADonorWithRoomForEverything(t *testing.T) {
-	repair := func(isMirror bool) error {
+	for _, c := range []struct {
+		large    int
+		isMirror bool
+	}{{1, true}, {1, false}, {2, false}} {
 		w := newUnevenWorld(t, 1, false)
-		small := w.donors(8, 36, dialable)
-		large := w.donors(1, 1000, dialable)
-		if w.mirrors = large; !isMirror {
+		small := w.donors(8, 36/c.large, dialable)
+		w.roomy = w.donors(c.large, 1000, dialable)
+		if w.mirrors = w.roomy; !c.isMirror {
 			w.mirrors = w.donors(1, 0, dialable)
 		}
 		for _, count := range []int{80, 40} {
-			w.hold(w.publish(count), large...)
+			w.hold(w.publish(count), w.roomy...)
 			w.runFor(100)
 		}
 		w.Leave(small[0])
 		w.runFor(100)
-		if short := w.status(0).AtRisk + w.status(1).AtRisk; short > 0 {
-			return fmt.Errorf("%d slices stay short of copies", short)
+		before := w.moves
+		w.runFor(60)
+		if short := w.status(0).AtRisk + w.status(1).AtRisk; short > 0 || w.moves > before {
+			t.Errorf("with %+v, %d slices stay short of copies, and %d copies still move", c, short, w.moves-before)
 		}
-		return nil
 	}
-	if err := repair(true); err != nil {
-		t.Errorf("beside a mirror, %v", err)
-	}
-	knownbug.Shows(t, "large-enrolled-donor-pins-spare-copies", repair(false), "slices stay short of copies")
 }
 
 func TestASliceThatFitsOnOneDiskStopsNoEvictionForARepair(t *testing.T) {
