@@ -28,7 +28,7 @@ We drew swarms of five to ten uneven donors, a third of them slow.
 | one death, with every seventh slice four times as large; not all of these can fit | 2,790 | 963 | 802 |
 | a new model of such slices | 3,000 | 1,416 | 906 |
 
-Repairs took as many rounds as before. A slice that is down to one copy is never refused a donor, which probably explains the second row. The sorting gained nothing beside the bookings, so it has gone too.
+Repairs took as many rounds as before. A slice that is down to one copy was never refused a donor, which probably explains the second row. [A storm](bugs/storm-270331-leaves-three-slices-short.md) has since narrowed that, and shown that only empty room may be booked. The sorting gained nothing beside the bookings, so it has gone too.
 Nothing is booked while the copies would fit without the two roomiest donors, or while over 10,922 slices are needy. With 400,000 needy slices, a round takes 190 to 430 ms, against 150 to 350 ms before.
 
 **Asking for the room that restarts need.** A slice gets a fourth copy while one holder is away, and then never needs another. Eight donors with 2,100 slices were each switched off for a night, in turn.

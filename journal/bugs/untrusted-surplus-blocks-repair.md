@@ -16,7 +16,7 @@
 | [spare copies fill half of each disk before a larger model is published](spare-copies-starve-second-model.md) | the disk that `publish` asks for |
 | [several small donors die, and the only room is on a large one](big-donor-pins-fourth-copies.md) | a second donor with room |
 | [a lying tracker orders needless copies](lying-tracker-wastes-room.md) | listing only trusted trackers |
-| the copies fit only by a perfect packing, and slices differ in size or have lost two copies | a little slack; [for equal slices and one death, no drawn swarm is left short any longer](../room-without-trust.md) |
+| the copies fit only by a perfect packing, and slices differ in size, or have lost two copies and cannot wait for a slow donor | a little slack; [for equal slices and prompt donors, no drawn swarm is left short any longer](../room-without-trust.md) |
 
 To save the last room, [a slice may also go without a copy on a donor that can be dialled](tight-swarm-gets-no-dialable-copy.md).
 

@@ -10,6 +10,6 @@
 
 **Fix.** A copy may displace a retired model only if its slice lacks more copies than there are donors with free room for it. Donors that are only busy are waited for. A new slice also waits for one that fails or is late, until that has finished nothing for ten minutes. A slice that has lost a copy does not. Trials and moves follow the same rule.
 
-**Cost.** While a retired model fills most disks, copies queue for the few donors that have free room. So a new model or a repair takes longer if those are slow.
+**Cost.** While a retired model fills most disks, copies queue for the few donors that have free room. So a new model takes longer if those are slow. [A repair queues for only 10 s](some-repairs-outlast-their-bound.md).
 
 **Test.** `TestOnlyCopiesThatHaveNoOtherRoomDisplaceARetiredModel`, `TestARepairTakesFreeRoomBeforeARetiredModels` and `TestDonorsWithRoomThatFailAreWaitedForOnlySoLong`. `TestARepairDoesNotWaitLongForASilentDonorWithFreeRoom` guards the other side.

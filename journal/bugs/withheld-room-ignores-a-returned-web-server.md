@@ -10,6 +10,6 @@
 
 **Fix.** While it withholds room, it also asks the web server for one of those slices every ten seconds. That has a task of its own: in our first version a server that hung would have kept the donor from noticing the seed.
 
-**Cost.** One request every ten seconds, from a donor that needs the room, to a server that has lost the model. A server that sends wrong bytes is rested as before.
+**Cost.** One request every ten seconds, from a donor that needs the room, to a server that has lost the model. A server that sends wrong bytes [was still waited out](withheld-room-outlasts-a-web-servers-lies.md).
 
 **Test.** `TestWithheldRoomIsOfferedOnceTheWebServerIsBack`.
