@@ -464,9 +464,9 @@ func (c *Client) refusal(u *url.URL, resp *http.Response) error {
 	case advice != "" && c.cfg.Hub.hosts(u):
 		return fmt.Errorf("%w (%s); %s", ErrRefused, status(code), advice)
 	case code/100 == 5 || code == http.StatusRequestTimeout:
-		return fmt.Errorf("the web server answered with an error (%s)", status(code))
+		return fmt.Errorf("the web server answered with an error (%s)%s", status(code), proxyAdvice(resp))
 	default:
-		return fmt.Errorf("%w (%s)", ErrRefused, status(code))
+		return fmt.Errorf("%w (%s)%s", ErrRefused, status(code), proxyAdvice(resp))
 	}
 }
 

@@ -99,6 +99,7 @@ func (p *vettedProxy) RoundTrip(req *http.Request) (*http.Response, error) {
 		sent.URL.Host = net.JoinHostPort(addrs[0].String(), cmp.Or(req.URL.Port(), "80"))
 		// Opaque puts the address in the request's first line. Otherwise that would repeat the Host header.
 		sent.URL.Opaque = "//" + sent.URL.Host + req.URL.EscapedPath()
+		req = req.WithContext(sent.Context()) // A refusal then names the proxy.
 	}
 	resp, err := p.proxied.RoundTrip(sent)
 	if err != nil {
@@ -109,6 +110,19 @@ func (p *vettedProxy) RoundTrip(req *http.Request) (*http.Response, error) {
 		route.Server = addrs[0] // The download crosses the Internet connection, though the proxy may be on this side of it.
 	}
 	return resp, nil
+}
+
+// proxyAdvice returns what to add to the error for an answer, if that came through a proxy that was not given the server's name.
+func proxyAdvice(resp *http.Response) string {
+	if resp.Request == nil {
+		return ""
+	}
+	proxy, _ := chosenProxy(resp.Request)
+	if proxy == nil {
+		return ""
+	}
+	return fmt.Sprintf("; for plain HTTP the proxy %s is given only the server's IP address, so if the server needs its name, "+
+		"add it to NO_PROXY or ask the operator for an https address", proxy.Host)
 }
 
 // checkUnresolved returns an error unless the proxy may be sent a name that this machine could not look up.

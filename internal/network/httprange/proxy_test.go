@@ -60,6 +60,10 @@ func TestAProxyIsUsedButNeverSentIntoTheUsersOwnNetwork(t *testing.T) {
 			w.WriteHeader(http.StatusFound)
 			return
 		}
+		if r.URL.Path == "/by-name" {
+			http.NotFound(w, r)
+			return
+		}
 		serveContents(w, r)
 	}))
 	defer site.Close()
@@ -74,6 +78,7 @@ func TestAProxyIsUsedButNeverSentIntoTheUsersOwnNetwork(t *testing.T) {
 		{"https://only-the-proxy-knows.example.com/m", "CONNECT only-the-proxy-knows.example.com:443", "5678"},
 		{"https://only-the-proxy-knows.example.com/m", "", "config trust-proxy true"},
 		{"http://models.example.com/m?to=/a%2520b", "GET http://198.51.100.7:80/m?to=/a%2520b, GET http://198.51.100.7:80/a%20b", "5678"},
+		{"http://models.example.com/by-name", "GET http://198.51.100.7:80/by-name", "add it to NO_PROXY"},
 		{"http://only-the-proxy-knows.example.com/m", "", "needs an https address"},
 		{"https://models.example.com/m?to=https://inside.example.com/", "CONNECT models.example.com:443", direct},
 		{"http://inside.example.com/m", "", direct},
