@@ -17,4 +17,4 @@ A VPN gets round the ban of an address in the same way. Revoking the invite work
 
 **Cost.** A lying tracker can keep a node from its unnamed neighbours while no other tracker answers. The LAN is open between a start and the first refusal.
 
-**Test.** The script `links/known-banned-address-is-served-on-its-lan`, since it takes a real LAN with two public addresses.
+**Test.** `TestMembersOnTheLAN/a_banned_address`, and the script `links/known-banned-address-is-served-on-its-lan`.

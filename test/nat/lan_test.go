@@ -5,8 +5,10 @@ package nat
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,6 +23,7 @@ func TestMembersOnTheLAN(t *testing.T) {
 		"the line is down":  lineIsDown,
 		"named by the user": namedByTheUser,
 		"named with no-lan": namedWithNoLAN,
+		"a banned address":  bannedAddress,
 		"outside the caps":  outsideTheCaps,
 		"who keeps quiet":   whoKeepsQuiet,
 	} {
@@ -68,6 +71,26 @@ func namedWithNoLAN(s *swarm) {
 	laptop := s.terminal(s.behind(router))
 	laptop.run("kestrel config peer " + nas.at.Addr.String() + ":" + peerPort)
 	laptop.chats("kestrel run model --join " + s.invite)
+}
+
+// The LAN leaves by two public addresses, and the NAS cannot see that the laptop's is banned.
+func bannedAddress(s *swarm) {
+	router, nas := s.homeWithNAS()
+	at, banned := s.behind(router), router.Addr.Next()
+	check(s.t, router.IP(fmt.Sprintf("addr add %s/24 dev eth0", banned)))
+	check(s.t, router.Nft(fmt.Sprintf("insert rule ip router postrouting oifname eth0 ip saddr %s snat to %s", at.Addr, banned)))
+	s.terminal(s.tracker.at).run(fmt.Sprintf("kestrel ban %s/32 --data %s", banned, s.operator))
+	laptop := s.start(at, "serve", s.t.TempDir(), "--join", s.invite, "--headroom=0B", "--patience=15s")
+	s.await("the laptop hears of its ban", func() bool {
+		resp, err := laptop.client.Get(laptop.url + "/healthz")
+		check(s.t, err)
+		defer resp.Body.Close()
+		health, _ := io.ReadAll(resp.Body)
+		return strings.Contains(string(health), "banned")
+	})
+	if err := laptop.chat(); err == nil || nas.metric("sent_bytes_total") > 0 {
+		s.t.Errorf("the NAS has sent %d bytes, and the chat's error is %v", nas.metric("sent_bytes_total"), err)
+	}
 }
 
 // At these caps, a slice would take over ten minutes.
