@@ -1,6 +1,6 @@
 # Conversations that the record of replies has missed
 
-**Decision (stands).** A chatter notices that its swarm's folder has been restored, had no room for some replies, or comes from a build that recorded no replies. For a week it then suspects that a conversation which it does not recognise began with a version that it had. If that version has been replaced, the turn is refused with both names. An empty folder suspects nothing.
+**Decision (stands).** A chatter notices that its swarm's folder has been restored, had no room for some replies, or comes from a build that recorded no replies. For a week it then suspects that a conversation which it does not recognise began with a version that it had in any swarm, or [one that the catalogue names as retired](bugs/restore-changes-the-version-of-a-newly-used-model.md). If that version has been replaced, the turn is refused with both names. An empty folder suspects nothing.
 
 ## The problem
 
@@ -22,4 +22,4 @@ An empty anchor is made as each reply begins, and a second file records its name
 
 ## What is not noticed
 
-A file system or a virtual machine that is rolled back keeps those times. A backup made by 9144a3cb or 82c33128 has no anchor. A version of which the backup had never heard cannot be suspected. Where the system keeps no time of creation, the time of the last change stands in, so a `chown` looks like a restore.
+A file system or a virtual machine that is rolled back keeps those times. A backup made by 9144a3cb or 82c33128 has no anchor. A version that the backup lacks is not suspected if it is another swarm's, if the catalogue does not name it as retired, or if the operator has since gone back to the backup's version. Where the system keeps no time of creation, the time of the last change stands in, so a `chown` looks like a restore.

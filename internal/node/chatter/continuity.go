@@ -7,11 +7,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
@@ -23,6 +25,9 @@ import (
 
 // gapDoubt is for how long after finding a gap a chatter suspects that. Made-up examples look the same, and must work again.
 const gapDoubt = 7 * 24 * time.Hour
+
+// absentVersions stands, among the unrecorded versions, for all those of which a restored folder has no manifest.
+const absentVersions = "others"
 
 // A continuityMark is a folder that tells the original of a swarm's folder from a copy. It has an empty anchor, and a file that
 // gives the anchor's name and the time at which the system created it. No program that restores the anchor can put that time back.
@@ -139,6 +144,9 @@ func (f *fingerprints) noticeGap(mark continuityMark, models []*manifest.Manifes
 			f.unrecorded.doubtUntil(inventory.VersionOf(m.Hash()), time.Now().Add(gapDoubt))
 		}
 	}
+	if exists && !isIntact {
+		f.unrecorded.doubtUntil(absentVersions, time.Now().Add(gapDoubt))
+	}
 	if len(f.unrecorded.unsaved) > 0 {
 		return // The next start must find the gap again.
 	}
@@ -146,4 +154,21 @@ func (f *fingerprints) noticeGap(mark continuityMark, models []*manifest.Manifes
 	if !isIntact {
 		mark.renew()
 	}
+}
+
+// refuseAbsentVersion returns an error if a conversation that would get the version m may have begun, during a gap, with one that
+// only the catalogue now names. If the folder had m before the gap, no earlier version can have been fetched since.
+func (r resolver) refuseAbsentVersion(m *manifest.Manifest, found verdict) error {
+	unrecorded := r.fingerprints.unrecorded
+	if !found.hasUnknownReply || !unrecorded.forgotten(absentVersions) || unrecorded.precededGap(inventory.VersionOf(m.Hash())) {
+		return nil
+	}
+	for _, retired := range slices.Backward(r.cfg.Metadata.Catalog().Retired) {
+		if retired.Name == m.Name() && retired.Manifest != m.Hash() && !r.cfg.Metadata.Disowned(retired.Manifest) {
+			return engine.Refuse("this conversation may have begun with an earlier version of the model, such as %s@%s, and a conversation cannot change versions. "+
+				"Give the model as %s to go on all the same. %s",
+				m.Name(), inventory.VersionOf(retired.Manifest), Continuing(inventory.FullName(m)), r.fingerprints.adviceOnDoubt(absentVersions))
+		}
+	}
+	return nil
 }

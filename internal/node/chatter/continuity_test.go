@@ -3,6 +3,7 @@ package chatter_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,5 +116,32 @@ func TestARestoreCastsDoubtOnAnotherSwarmsModel(t *testing.T) {
 	for range 2 {
 		u.restart()
 		expectDoubt(t, u.Chatter, u.model, talk("one", reply, "go on"), other)
+	}
+}
+
+func TestARestoreCastsDoubtOnAVersionThatTheBackupLacks(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, nodetest.New(t), node.Config{})
+	u.publishOther("used", 1)
+	u.publishOther("used", 2)
+	answer(t, u.Chatter, "used", 0, talk("earlier"))
+	u.Close()
+	backup := t.TempDir()
+	must(0, os.CopyFS(backup, os.DirFS(u.cfg.DataDir)))(t)
+	u.restart()
+	u.publishOther("later", 3)
+	reply, old := answer(t, u.Chatter, "later", 0, talk("one"))
+	u.publishOther("later", 4)
+	u.cfg.DataDir = backup
+	for range 2 {
+		u.restart()
+		fresh, newest := answer(t, u.Chatter, "later", 0, talk("two"))
+		answer(t, u.Chatter, "later", 0, talk("two", fresh, "go on"))
+		if err := expectDoubt(t, u.Chatter, "later", talk("one", reply, "go on"), newest); !strings.Contains(err.Error(), old) {
+			t.Errorf("the error does not name %s: %v", old, err)
+		}
+		for _, unchanged := range []string{"used", u.model} {
+			answer(t, u.Chatter, unchanged, 0, talk("three", "A made-up example.", "go on"))
+		}
 	}
 }

@@ -83,6 +83,8 @@ type verdict struct {
 	// unread lists the suspects whose fingerprints cannot be read, and readErr says why.
 	unread  []string
 	readErr error
+	// hasUnknownReply means that the record does not account for every one of the replies.
+	hasUnknownReply bool
 	// elsewhere has the records of the other swarms that have a model of the same name.
 	elsewhere []record
 }
@@ -146,9 +148,10 @@ func (f *fingerprints) recognise(clues []clue, versions []string, others ...reco
 	}
 	// The latest exchange alone may be a common one, such as thanks.
 	isRemembered := hasLatest && f.coversEveryReply(clues, matches)
+	v.hasUnknownReply = clues != nil && !isRemembered
 	for _, r := range append([]record{{f, versions}}, others...) {
 		for _, version := range r.versions {
-			if clues != nil && !isRemembered && !slices.Equal(v.used, []string{version}) && r.prints.unrecorded.forgotten(version) {
+			if v.hasUnknownReply && !slices.Equal(v.used, []string{version}) && r.prints.unrecorded.forgotten(version) {
 				v.suspects = append(v.suspects, version)
 			}
 		}

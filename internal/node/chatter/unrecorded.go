@@ -54,6 +54,12 @@ func (u *unrecorded) forgotten(version string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// precededGap reports whether a version is known to have been here when a gap was found.
+func (u *unrecorded) precededGap(version string) bool {
+	info, err := os.Stat(filepath.Join(u.dir, version))
+	return slices.Contains(u.unsaved, version) || (err == nil && info.Size() > 0)
+}
+
 // doubtUntil makes a version count as forgotten until a given time. It must be called before any chat.
 func (u *unrecorded) doubtUntil(version string, end time.Time) {
 	u.earlier = append(u.earlier, version)

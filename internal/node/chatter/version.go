@@ -1,6 +1,7 @@
 package chatter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,8 +52,10 @@ func (r resolver) settle(ctx context.Context, asked string, messages []engine.Me
 	default:
 		found = r.recognise(model, messages)
 	}
-	if m, err = r.resume(model, found.used); m != nil || err != nil {
-		return model, m, true, err
+	if m, err = r.resume(model, found.used); err != nil {
+		return model, nil, true, err
+	} else if m != nil {
+		return model, m, true, r.refuseAbsentVersion(m, found)
 	}
 	if m, err = r.choose(ctx, model); err != nil {
 		return "", nil, false, err
@@ -95,7 +98,7 @@ func (r resolver) refuseDoubt(m *manifest.Manifest, found verdict) error {
 		names = append(names, Continuing(inventory.FullName(other)))
 	}
 	if versions == nil {
-		return r.refuseOtherSwarm(m, found)
+		return cmp.Or(r.refuseOtherSwarm(m, found), r.refuseAbsentVersion(m, found))
 	}
 	// A data folder that was restored from an old copy may never have heard of the conversation's version.
 	return engine.Refuse("this conversation may have begun with another version of the model, and a conversation cannot change versions. "+

@@ -25,7 +25,6 @@ func newVocabulary(l *library, m modelHandle) vocabulary {
 // the model lacks is left undefined.
 func (m *model) namedTokens() map[string]string {
 	named := map[string]string{"bos_token": m.words.text(m.bos(m.words.handle)), "eos_token": m.words.text(m.eos(m.words.handle))}
-	//nolint:misspell // GGUF spells it so.
 	for name, key := range map[string]string{"unk_token": "unknown", "pad_token": "padding", "sep_token": "seperator", "cls_token": "cls", "mask_token": "mask"} {
 		if id, ok := m.metadata.Int("tokenizer.ggml." + key + "_token_id"); ok && id >= 0 && id < int64(m.words.size) {
 			named[name] = m.words.text(token(id))
