@@ -13,7 +13,10 @@ import (
 // same for a new model's promised copies, and for the trials of the new donors that those need. Where the operator allows evictions, it makes room for those
 // copies. It orders nothing else.
 const (
-	// rescueAfter is how long a repair that could be ordered may go unordered, before a tracker that is not followed orders it.
+	// repairAfter is how long a repair that could be ordered may go unordered, before a tracker that is not followed orders it.
+	// It is what the bound on repair allows for a leader that is lost.
+	repairAfter = 15 * time.Second
+	// rescueAfter is the same for a new model's copies, which have no bound.
 	rescueAfter = 20 * time.Second
 	// rescueEvery is how often such a tracker looks, since that goes over every slice. Once it has stepped in, it looks in every round.
 	rescueEvery = time.Second
@@ -66,7 +69,7 @@ func (p *Planner) rescue(x *index.Index, now time.Time) []Order {
 		p.neglect.since = time.Time{}
 	case p.neglect.since.IsZero() || gap > rescueAfter:
 		p.neglect.since = now
-	case now.Sub(p.neglect.since) >= rescueAfter:
+	case now.Sub(p.neglect.since) >= repairAfter:
 		r.placeAll(neglected)
 	}
 	r.rescueNew()
@@ -151,10 +154,14 @@ func (r *round) rescueTrials() {
 	if len(candidates) > 0 {
 		short = r.short()
 	}
+	patience := rescueAfter
+	if slices.ContainsFunc(short, r.lostCopy) {
+		patience = repairAfter
+	}
 	switch {
 	case len(short) == 0:
 		r.neglect.untriedSince = r.now
-	case r.now.Sub(r.neglect.untriedSince) >= rescueAfter:
+	case r.now.Sub(r.neglect.untriedSince) >= patience:
 		r.rng.Shuffle(len(short), func(i, j int) { short[i], short[j] = short[j], short[i] })
 		for _, p := range candidates[:min(len(candidates), costlyTrials)] {
 			if r.tryOn(p, &short) && r.neglect.since.IsZero() { // The repairs that need this donor have waited just as long.

@@ -1,11 +1,9 @@
 package placement_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -148,9 +146,7 @@ func TestANeglectedRepairDoesNotWaitAgainAfterANewDonorsTrial(t *testing.T) {
 
 func TestALeaderThatOrdersNothingDelaysARepairNoMoreThanOneThatIsLost(t *testing.T) {
 	const bound = 2*time.Second + 15*time.Second
-	var err error
 	if took := rescueTime(t, false); took > bound {
-		err = fmt.Errorf("the repair took %v", took)
+		t.Errorf("the repair took %v", took)
 	}
-	knownbug.Shows(t, "some-repairs-outlast-their-bound", err, "the repair took 2")
 }
