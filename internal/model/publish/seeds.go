@@ -65,6 +65,19 @@ func SeedAddress(c catalog.Catalog, id, formerly wire.PeerID, addr string) strin
 	return ""
 }
 
+// FormerSeedAddress returns the last address that the folder's history has for a seed which c no longer lists, or else "".
+func (f *Folder) FormerSeedAddress(c catalog.Catalog, id wire.PeerID) string {
+	if slices.Contains(c.Seeds, id) {
+		return ""
+	}
+	for _, stamp := range slices.Backward(c.Lineage()) {
+		if old, _ := f.earlier(c, stamp); old.SeedAddrs[id] != "" { // A file that is missing or damaged lists no seeds.
+			return old.SeedAddrs[id]
+		}
+	}
+	return ""
+}
+
 // SeedBeside returns the address of the seed that runs beside a tracker. The tracker's address must have a port.
 func SeedBeside(trackerAddr string) string {
 	host, port, _ := net.SplitHostPort(trackerAddr)
@@ -140,6 +153,21 @@ func (f *Folder) RemoveSeed(id wire.PeerID) error {
 		d.banStolen(id)
 		return nil
 	})
+}
+
+// seedsLeftBehind returns the seeds that theirs has put in the place of one which ours has replaced too, at the same address. Ours is
+// where the server is now, as in mergeTrackers.
+func seedsLeftBehind(base, ours, theirs catalog.Catalog) (left []wire.PeerID) {
+	for _, replaced := range without(base.Seeds, slices.Concat(ours.Seeds, theirs.Seeds)...) {
+		addr := base.SeedAddrs[replaced]
+		successors := func(c catalog.Catalog) []wire.PeerID {
+			return slices.DeleteFunc(without(c.Seeds, base.Seeds...), func(id wire.PeerID) bool { return c.SeedAddrs[id] != addr })
+		}
+		if addr != "" && len(successors(ours)) > 0 {
+			left = union(left, without(successors(theirs), ours.Seeds...)...)
+		}
+	}
+	return left
 }
 
 // banStolen bans the ids of nodes whose keys others may have, as far as there is room. A node that is later started
