@@ -307,3 +307,40 @@ func TestATableThatWouldLoseACellIsShownAsText(t *testing.T) {
 	page.want(`[...document.querySelectorAll(".assistant td")].map((cell) => cell.textContent).join()`, "a | b,bits,not,negation")
 	page.want(`String(document.querySelector(".assistant").textContent.includes("a || b | true if either is"))`, "true")
 }
+
+func TestTheEndOfAReplyKeepsAnotherTabsSettings(t *testing.T) {
+	t.Parallel()
+	chatter := &scripted{goOn: make(chan struct{})}
+	first := pageWith(t, chatter)
+	first.say("wait")
+	first.await(".assistant", "textContent", "chat 1 began")
+	first.click("#new")
+	first.text(`String(addEventListener("storage", (event) => (document.body.heard = event.newValue)))`)
+	second := first.another()
+	second.click("#conversations li button:first-child")
+	second.await(".user", "textContent", "wait")
+	second.text(`document.querySelector("[name=system]").value = "In French."; String(document.querySelector("#settings form").oninput())`)
+	first.await("body", "heard", "In French.")
+	// The second tab must not be the last to save.
+	second.do(chromedp.Navigate(second.text("location.href") + "healthz"))
+	chatter.goOn <- struct{}{}
+	first.awaitSaved("chat 1 began and ended")
+	first.want(`String(JSON.stringify(localStorage).includes("In French."))`, "true")
+}
+
+func TestACollectedReplyThatCannotBeSavedStaysInItsConversation(t *testing.T) {
+	t.Parallel()
+	chatter := &scripted{goOn: make(chan struct{})}
+	page := pageWith(t, chatter)
+	page.say("wait")
+	page.await(".assistant", "textContent", "chat 1 began")
+	page.text(`String(sessionStorage.removeItem("replying"))`)
+	page.do(chromedp.Reload())
+	page.await(".user", "textContent", "wait")
+	page.text(`Storage.prototype.setItem = function () { if (this === localStorage) throw new Error("full"); }; ""`)
+	chatter.goOn <- struct{}{}
+	page.await(".retry", "textContent", "Retry")
+	page.want(`document.querySelector(".assistant").textContent.trim()`, "chat 1 began and ended")
+	page.say("two")
+	page.await(".assistant", "textContent", "chat 2 (wait, chat 1 began and ended, two)")
+}

@@ -23,6 +23,8 @@ const lost = new Set();
 
 const readSettings = () => Object.fromEntries(new FormData($("#settings form")));
 const isReplyingHere = () => replying?.conversation.id === current.id;
+// inMemory returns the conversations of which this tab has a copy that it may yet save.
+const inMemory = () => [current, replying?.conversation, ...unsaved.values()].filter(Boolean);
 const changed = () => events.dispatchEvent(new Event("change"));
 
 // offer sets the models to choose from. A conversation keeps its model, even one that has since been withdrawn.
@@ -114,8 +116,9 @@ async function collectReply(id, { replyId, ...unfinished }) {
       if (!isFromNode || losesText) return;
       Object.assign(turn, { error: error.message, cutShort: false });
     }
-    const conversation = conversations.load(id);
+    const conversation = inMemory().find((copy) => copy.id === id) ?? conversations.load(id);
     if (!conversation) return;
+    conversations.refresh(conversation, replying?.turn);
     conversation.turns = conversation.turns.map((saved) => (saved.replyId === replyId ? turn : saved));
     save(conversation);
   } finally {
@@ -147,8 +150,9 @@ async function requestFor(conversation, turn, signal) {
   return JSON.stringify(conversations.request({ ...conversation, turns: upToTurn() }));
 }
 
-// showSaved shows any change that has been saved to the open conversation from elsewhere.
+// showSaved shows any change that has been saved to the open conversation from elsewhere, and brings the other copies up to date.
 function showSaved() {
+  for (const copy of inMemory()) if (copy !== current) conversations.refresh(copy, replying?.turn);
   if (conversations.refresh(current, replying?.turn)) open(current);
   else showList();
 }
