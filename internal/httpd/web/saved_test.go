@@ -339,7 +339,7 @@ func TestACollectedReplyThatCannotBeSavedStaysInItsConversation(t *testing.T) {
 	page.await(".user", "textContent", "wait")
 	page.text(`Storage.prototype.setItem = function () { if (this === localStorage) throw new Error("full"); }; ""`)
 	chatter.goOn <- struct{}{}
-	page.await(".retry", "textContent", "Retry")
+	page.await("#unsaved", "hidden", "false")
 	page.want(`document.querySelector(".assistant").textContent.trim()`, "chat 1 began and ended")
 	page.say("two")
 	page.await(".assistant", "textContent", "chat 2 (wait, chat 1 began and ended, two)")
