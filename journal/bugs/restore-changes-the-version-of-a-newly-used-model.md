@@ -11,6 +11,6 @@
 **Fix.** It also casts doubt on those that the present catalogue names as retired, unless the backup already had the version that would answer.
 To go by the backup's own catalogue would have missed a model that was both published and replaced since.
 
-**Cost.** For a week after a restore, made-up examples are refused for a model that the backup lacked and that has ever been replaced.
+**Cost.** For a week after a restore, made-up examples are refused for a model that the backup lacked and that has ever been replaced. The first start spares one that the backup's catalogue already listed, so that a container which copies its folder at every start is not refused for ever.
 
 **Test.** `TestARestoreCastsDoubtOnAVersionThatTheBackupLacks`.

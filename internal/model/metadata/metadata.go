@@ -36,6 +36,8 @@ var (
 type Store struct {
 	invite  catalog.Invite
 	current atomic.Pointer[state]
+	// opened is the catalogue that the folder had when it was opened.
+	opened catalog.Catalog
 	// newest is the invite whose epoch, trackers and seeds count. See FollowInvite.
 	newest atomic.Pointer[catalog.Invite]
 	// rivals is in the order of compareRivals, and has none that another follows.
@@ -78,6 +80,7 @@ func open(f folder, invite catalog.Invite) (*Store, error) {
 	s = l.loadTheftMark(s)
 	s.replaced = make(chan struct{})
 	l.current.Store(s)
+	l.opened = s.catalog
 	l.newest.Store(&invite)
 	l.ownReplaced.Store(new([]*manifest.Manifest))
 	l.loadRivals(s.catalog)
@@ -223,6 +226,9 @@ func (l *Store) Watch(ctx context.Context) iter.Seq[catalog.Catalog] {
 // Catalog returns the newest catalogue seen, whose Version is zero if there has
 // been none. The caller must not change its lists.
 func (l *Store) Catalog() catalog.Catalog { return l.current.Load().catalog }
+
+// CatalogAsOpened returns the catalogue that was on the disk before any other was offered.
+func (l *Store) CatalogAsOpened() catalog.Catalog { return l.opened }
 
 // Envelope returns the catalogue as it was signed, for sending to peers. It returns nil if there is
 // no catalogue yet.

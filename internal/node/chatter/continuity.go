@@ -145,6 +145,7 @@ func (f *fingerprints) noticeGap(mark continuityMark, models []*manifest.Manifes
 		}
 	}
 	if exists && !isIntact {
+		f.foundGap = true
 		f.unrecorded.doubtUntil(absentVersions, time.Now().Add(gapDoubt))
 	}
 	if len(f.unrecorded.unsaved) > 0 {
@@ -162,6 +163,9 @@ func (r resolver) refuseAbsentVersion(m *manifest.Manifest, found verdict) error
 	unrecorded := r.fingerprints.unrecorded
 	if !found.hasUnknownReply || !unrecorded.forgotten(absentVersions) || unrecorded.precededGap(inventory.VersionOf(m.Hash())) {
 		return nil
+	}
+	if _, wasListed := r.cfg.Metadata.CatalogAsOpened().Model(m.ID()); wasListed && r.fingerprints.foundGap {
+		return nil // A container may copy its folder at every start, so its doubt would never end.
 	}
 	for _, retired := range slices.Backward(r.cfg.Metadata.Catalog().Retired) {
 		if retired.Name == m.Name() && retired.Manifest != m.Hash() && !r.cfg.Metadata.Disowned(retired.Manifest) {

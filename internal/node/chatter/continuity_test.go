@@ -145,3 +145,15 @@ func TestARestoreCastsDoubtOnAVersionThatTheBackupLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderThatIsCopiedAtEachStartTakesExamplesForAnUnchangedModel(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, nodetest.New(t), node.Config{})
+	replaceModel(t, u.swarm, u.Chatter)
+	u.Close()
+	image := u.cfg.DataDir
+	u.cfg.DataDir = t.TempDir()
+	must(0, os.CopyFS(u.cfg.DataDir, os.DirFS(image)))(t)
+	u.restart()
+	answer(t, u.Chatter, u.model, 0, talk("one", "A made-up example.", "go on"))
+}
