@@ -344,3 +344,10 @@ func TestACollectedReplyThatCannotBeSavedStaysInItsConversation(t *testing.T) {
 	page.say("two")
 	page.await(".assistant", "textContent", "chat 2 (wait, chat 1 began and ended, two)")
 }
+
+func TestAnUnfinishedReplyIsSavedAsItComes(t *testing.T) {
+	t.Parallel()
+	page := pageWith(t, &scripted{goOn: make(chan struct{})})
+	page.say("wait")
+	page.awaitSaved("chat 1 began")
+}
