@@ -275,24 +275,13 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [9.12-rare-slice-with-no-tracker-or-seed](bugs/9.12-rare-slice-with-no-tracker-or-seed.md): With neither a tracker nor a seed, a chat in a swarm of thousands can miss a rare slice whose holder is alive.
 - [9.14-gpu-guard-not-run-again](bugs/9.14-gpu-guard-not-run-again.md): The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
-- [catch-up-forgets-a-waiting-release](bugs/catch-up-forgets-a-waiting-release.md): After a restore, `catch-up` silently drops a release that was waiting for the seed.
-- [catch-up-keeps-a-self-confirmed-release](bugs/catch-up-keeps-a-self-confirmed-release.md): `catch-up` keeps a release that only the restored server's own tracker has confirmed.
+- [cut-doubtful-quotation-makes-the-call](bugs/cut-doubtful-quotation-makes-the-call.md): A limit that cuts a quotation with a doubtful opening makes its call.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
-- [donors-forced-together-lose-slices](bugs/donors-forced-together-lose-slices.md): Donors that are forced to shrink at about the same time lose slices that would have fitted.
-- [force-overlooks-unenrolled-donors-with-no-tracker](bugs/force-overlooks-unenrolled-donors-with-no-tracker.md): With no tracker, `config disk --force` deletes last copies before slices that unenrolled donors have.
-- [joined-move-does-not-quite-end-a-stolen-key](bugs/joined-move-does-not-quite-end-a-stolen-key.md): Catching up after a move from before a theft does not end the stolen key on nodes of 82c33128.
-- [large-enrolled-donor-pins-spare-copies](bugs/large-enrolled-donor-pins-spare-copies.md): Beside one very large enrolled donor, some spare copies never make way for a repair.
-- [large-schemas-fail-anothers-template-again](bugs/large-schemas-fail-anothers-template-again.md): Several huge schemas at once make another client's chat template fail.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [old-witnesses-stall-a-repair](bugs/old-witnesses-stall-a-repair.md): During an upgrade, with the seed dead, an upgraded donor's spare copies do not make way for a repair.
 - [refused-change-from-a-spare-stops-a-model](bugs/refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model until `catch-up`.
 - [refused-change-stops-a-model-at-the-second-tracker](bugs/refused-change-stops-a-model-at-the-second-tracker.md): A change that the swarm has refused stops a model at the second tracker.
-- [revoking-with-host-stopped-misses-earlier-builds](bugs/revoking-with-host-stopped-misses-earlier-builds.md): A donor that is revoked while no tracker answers is still served by nodes of 82c33128.
-- [rotation-retires-a-newer-key-with-no-theft](bugs/rotation-retires-a-newer-key-with-no-theft.md): `rotate-key` on a moved server retires a key that the folder never had.
-- [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle donor and busy holders, or a tracker that orders nothing.
-- [split-after-a-theft-loses-one-side](bugs/split-after-a-theft-loses-one-side.md): A backup from before a theft keeps only one side of a split swarm.
-- [storm-270331-leaves-three-slices-short](bugs/storm-270331-leaves-three-slices-short.md): In one long storm with nobody enrolled, three slices stayed at two copies.
-- [throttled-udp-fails-a-chat-behind-nat](bugs/throttled-udp-fails-a-chat-behind-nat.md): Throttled UDP fails a chat whose only holder is behind NAT.
+- [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle donor and busy holders, or a tracker that lies.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
 - [wiped-chatter-changes-a-conversations-version](bugs/wiped-chatter-changes-a-conversations-version.md): After a chatter loses its disk, an API conversation goes on with another version.
 
@@ -498,6 +487,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [argument-name-forges-a-message](bugs/argument-name-forges-a-message.md): The name of an earlier call's argument could still forge a system message.
 - [asked-for-response-tags-are-removed](bugs/asked-for-response-tags-are-removed.md): `<response>` tags that the user had asked for were removed.
 - [assistant-texts-run-together](bugs/assistant-texts-run-together.md): Two texts of the assistant's ran together if thinking or a call stood between them.
+- [audit-overtaken-by-a-deletion-fails](bugs/audit-overtaken-by-a-deletion-fails.md): An audit that read a slice just as the donor deleted it counted as failed.
 - [background-pull-ends-at-republish](bugs/background-pull-ends-at-republish.md): A background pull ended without a word when the model was published again.
 - [background-pull-forgotten](bugs/background-pull-forgotten.md): A background pull could be forgotten.
 - [background-pull-never-crosses-nat](bugs/background-pull-never-crosses-nat.md): `pull --background` fetched nothing from donors that only a relay could reach.
@@ -507,6 +497,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [ban-beside-a-release-undoes-it](bugs/ban-beside-a-release-undoes-it.md): A `ban` that ran beside a `release` took the release back.
 - [ban-goes-whole-after-a-tracker-was-late](bugs/ban-goes-whole-after-a-tracker-was-late.md): A tracker that had once been late with a change sent the next one whole.
 - [ban-near-tracker-breaks-relay](bugs/ban-near-tracker-breaks-relay.md): A ban in the tracker's own network broke every relayed connection.
+- [ban-on-a-slow-line](bugs/ban-on-a-slow-line.md): A ban still took ten seconds now and then, behind manifests on a slow line.
 - [ban-waits-behind-a-manifest](bugs/ban-waits-behind-a-manifest.md): A ban took more than seconds to reach the peers to which a slow tracker was sending a large manifest.
 - [banned-friend-spends-monthly-cap](bugs/banned-friend-spends-monthly-cap.md): The page of a `share` served a banned network, which could use up the monthly cap.
 - [banned-node-hides-the-ban](bugs/banned-node-hides-the-ban.md): A banned node's `/healthz` and `leave` did not name the ban.
@@ -535,20 +526,23 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [carrier-neighbour-has-your-lan-dialled](bugs/carrier-neighbour-has-your-lan-dialled.md): A stranger behind the same provider's NAT could have a chatter dial any address in its home.
 - [catch-up-adopts-older-catalogue](bugs/catch-up-adopts-older-catalogue.md): `catch-up` could take the folder back to an older charter.
 - [catch-up-advice-releases-a-staged-version](bugs/catch-up-advice-releases-a-staged-version.md): Doing what `catch-up` asked released a version that was only staged.
+- [catch-up-after-a-move-loses-the-seeds-address](bugs/catch-up-after-a-move-loses-the-seeds-address.md): `catch-up` after a move under the same name lost the seed's address.
 - [catch-up-after-a-theft-undoes-the-move](bugs/catch-up-after-a-theft-undoes-the-move.md): After a theft, `catch-up` sent a moved swarm back to its lost server.
 - [catch-up-after-an-upgrade-brings-back-an-old-licence](bugs/catch-up-after-an-upgrade-brings-back-an-old-licence.md): `catch-up` after an upgrade brought back a licence that had been corrected.
 - [catch-up-after-theft-drops-live-tracker](bugs/catch-up-after-theft-drops-live-tracker.md): After a theft and a restore, `catch-up` put a dead tracker in place of the live one.
 - [catch-up-after-upgrade-undoes-changes](bugs/catch-up-after-upgrade-undoes-changes.md): Without a common ancestor, `catch-up` undid the swarm's changes or dropped the folder's.
 - [catch-up-drops-a-staged-models-licence](bugs/catch-up-drops-a-staged-models-licence.md): `catch-up` dropped the licence that the operator had given a staged model.
 - [catch-up-drops-a-version-that-was-staged-again](bugs/catch-up-drops-a-version-that-was-staged-again.md): `catch-up` withdrew a version that one side had staged again and the other had released.
+- [catch-up-forgets-a-waiting-release](bugs/catch-up-forgets-a-waiting-release.md): After a restore, `catch-up` silently dropped a release that was waiting for the seed.
 - [catch-up-forgets-where-it-parted](bugs/catch-up-forgets-where-it-parted.md): `catch-up` could lose track of where a folder and the swarm had parted, and then drop the folder's own changes.
 - [catch-up-in-a-third-folder-undoes-changes](bugs/catch-up-in-a-third-folder-undoes-changes.md): `catch-up` in a folder that was older than a fork undid the swarm's newest changes.
 - [catch-up-inherits-a-thiefs-discard](bugs/catch-up-inherits-a-thiefs-discard.md): `catch-up` could take a thief's `discard` unseen.
+- [catch-up-keeps-a-self-confirmed-release](bugs/catch-up-keeps-a-self-confirmed-release.md): `catch-up` kept a release that only the restored server's own tracker had confirmed.
 - [catch-up-leaves-old-key](bugs/catch-up-leaves-old-key.md): `catch-up` left a replaced signing key in the folder.
 - [catch-up-lifts-a-repeated-ban](bugs/catch-up-lifts-a-repeated-ban.md): `catch-up` lifted a ban that the operator had just made.
 - [catch-up-loses-tracker-changes](bugs/catch-up-loses-tracker-changes.md): `catch-up` and `rotate-key --stolen` kept one side's whole charter.
 - [catch-up-releases-a-cancelled-version](bugs/catch-up-releases-a-cancelled-version.md): `catch-up` offered everyone a staged version that the operator had cancelled.
-- [catch-up-releases-a-superseded-staged-version](bugs/catch-up-releases-a-superseded-staged-version.md): `catch-up` releases a staged version that the swarm had replaced with another.
+- [catch-up-releases-a-superseded-staged-version](bugs/catch-up-releases-a-superseded-staged-version.md): `catch-up` released a staged version that the swarm had replaced with another.
 - [catch-up-removes-a-seed-that-came-back](bugs/catch-up-removes-a-seed-that-came-back.md): `catch-up` removed a seed that had been let back in since the backup.
 - [catch-up-reopens-closed-swarm](bugs/catch-up-reopens-closed-swarm.md): `catch-up --keep mine` or `--keep swarm` brought revoked invites back, and could open a closed swarm.
 - [catch-up-revives-removed-node](bugs/catch-up-revives-removed-node.md): `catch-up --keep` brought back a seed or a tracker that the other side had removed.
@@ -568,6 +562,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [child-is-another-program](bugs/child-is-another-program.md): After the program's file was replaced or deleted, a running node could not start llama.cpp.
 - [cleaned-cache-stops-offline-chats](bugs/cleaned-cache-stops-offline-chats.md): Cleaning the user's cache folder stopped offline chats with real models.
 - [cleared-setting-skips-defaults](bugs/cleared-setting-skips-defaults.md): Clearing a saved limit left the packaged service with none until its restart.
+- [closing-answer-token-stays-in-the-content](bugs/closing-answer-token-stays-in-the-content.md): The token `</answer>` stayed in the content if words followed it.
 - [closing-tag-in-a-code-block-ends-the-answer](bugs/closing-tag-in-a-code-block-ends-the-answer.md): A closing tag within an enclosed answer was taken for the answer's end.
 - [commands-ignore-offline](bugs/commands-ignore-offline.md): `status`, `doctor` and the operator's commands sent packets while traffic was stopped.
 - [commands-ignore-pause](bugs/commands-ignore-pause.md): The operator's commands used the network during a pause.
@@ -610,6 +605,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [decimal-comma-multiplies-limit](bugs/decimal-comma-multiplies-limit.md): A limit with a decimal comma was taken as ten or a hundred times as much.
 - [decimal-num-ctx-is-refused](bugs/decimal-num-ctx-is-refused.md): Ollama's `num_ctx` was refused if it had a decimal point.
 - [decimal-options-are-refused](bugs/decimal-options-are-refused.md): Ollama's whole-number options were refused if they had a decimal point.
+- [declaring-a-theft-overwrites-the-spare-catalogue](bugs/declaring-a-theft-overwrites-the-spare-catalogue.md): `rotate-key --stolen` wrote over a spare catalogue that was ahead.
 - [default-argument-changes-version](bugs/default-argument-changes-version.md): An agent's conversation changed version if its client filled in a call's defaults.
 - [default-flag-refused](bugs/default-flag-refused.md): Under `serve`, `run` refused a flag that had `serve`'s own default value.
 - [delete-replaced-deletes-withdrawn-model](bugs/delete-replaced-deletes-withdrawn-model.md): `leave --delete-replaced` deleted a withdrawn model whose name had been used again.
@@ -623,6 +619,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [dismissed-catalogue-erases-lineage](bugs/dismissed-catalogue-erases-lineage.md): Dismissing a retired key's catalogue could erase the list of ancestors for good, so that a later restore undid changes.
 - [displacement-takes-last-copies-before-spare-ones](bugs/displacement-takes-last-copies-before-spare-ones.md): A withdrawn model lost some slices altogether, while others kept five or six copies.
 - [doctor-misses-old-host](bugs/doctor-misses-old-host.md): `doctor` said nothing of an old `host` that was still running.
+- [donate-beside-a-busy-serve-never-returns](bugs/donate-beside-a-busy-serve-never-returns.md): `donate` beside a busy `serve` never returned.
 - [donor-answered-a-staged-version](bugs/donor-answered-a-staged-version.md): A machine that donates answered a staged version.
 - [donor-hides-old-slice-from-its-former-holder](bugs/donor-hides-old-slice-from-its-former-holder.md): A holder never told a neighbour of a slice that the neighbour had once had itself.
 - [donor-hides-own-models](bugs/donor-hides-own-models.md): Under `donate`, the APIs hid a withdrawn model that the owner had pulled.
@@ -632,6 +629,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [donor-with-one-connection-serves-nobody](bugs/donor-with-one-connection-serves-nobody.md): Donors at `max-connections 1` served hardly anybody.
 - [donors-churn-beside-full-mirrors](bugs/donors-churn-beside-full-mirrors.md): Beside full mirrors, donors evicted and fetched the same slices for ever.
 - [donors-first-stream-is-silent](bugs/donors-first-stream-is-silent.md): A donor's first streams gave no sign of life while its chatter started.
+- [donors-forced-together-lose-slices](bugs/donors-forced-together-lose-slices.md): Donors that were forced to shrink at about the same time lost slices that would have fitted.
 - [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
 - [donors-still-churn-beside-full-mirrors](bugs/donors-still-churn-beside-full-mirrors.md): With two models short of room, a donor beside full mirrors still evicted and fetched for ever.
 - [dot-matches-a-carriage-return](bugs/dot-matches-a-carriage-return.md): A pattern's `.` passes the validation for a carriage return.
@@ -644,7 +642,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [dropped-call-changes-version](bugs/dropped-call-changes-version.md): With `parallel_tool_calls: false`, an unchanged conversation moved to other weights.
 - [each-command-deletes-more-under-a-hidden-snapshot](bugs/each-command-deletes-more-under-a-hidden-snapshot.md): Under a snapshot that cannot be seen, each command deleted another 256 MB.
 - [earlier-build-keeps-a-thiefs-model-unreported](bugs/earlier-build-keeps-a-thiefs-model-unreported.md): A chatter of 82c33128 kept a thief's model, and the server reported nothing.
-- [earlier-builds-serve-a-revoked-donor](bugs/earlier-builds-serve-a-revoked-donor.md): Nodes of an earlier build go on serving a donor that is revoked by its id.
+- [earlier-builds-serve-a-revoked-donor](bugs/earlier-builds-serve-a-revoked-donor.md): Nodes of an earlier build went on serving a donor that was revoked by its id.
 - [earlier-call-arguments-changed](bugs/earlier-call-arguments-changed.md): The arguments of earlier calls were changed on their way back to the model.
 - [early-change-keeps-old-server-alive](bugs/early-change-keeps-old-server-alive.md): After a move by the guide, the old server never stopped.
 - [early-stolen-no-longer-says-behind](bugs/early-stolen-no-longer-says-behind.md): A `rotate-key --stolen` that had undone nothing did not leave the folder behind the swarm.
@@ -654,6 +652,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [empty-reply-gives-the-replaced-version](bugs/empty-reply-gives-the-replaced-version.md): A new conversation whose first reply was empty got the replaced version.
 - [empty-reply-is-forgotten](bugs/empty-reply-is-forgotten.md): A conversation changed version if its only unchanged reply was empty.
 - [empty-reply-refuses-conversation](bugs/empty-reply-refuses-conversation.md): A conversation was refused for good after a reply that was stopped before its first token.
+- [ending-reply-undoes-another-tabs-system-prompt](bugs/ending-reply-undoes-another-tabs-system-prompt.md): The end of a reply undid another tab's system prompt.
 - [engine-loads-code-from-the-current-folder](bugs/engine-loads-code-from-the-current-folder.md): A chat ran any library that lay in the folder where Kestrel was started.
 - [enrol-present-leaves-out-counted-donors](bugs/enrol-present-leaves-out-counted-donors.md): Just after a replacement, `enrol --present` left out five of six donors.
 - [escaped-key-reaches-client](bugs/escaped-key-reaches-client.md): Kimi K3's parameter `R&D` reached the client as `R&amp;D`.
@@ -693,6 +692,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [force-keeps-a-discarded-version](bugs/force-keeps-a-discarded-version.md): With no tracker, `--force` deleted the current version's last copies, and kept a discarded one.
 - [force-outlives-its-command](bugs/force-outlives-its-command.md): `config disk --force` also forced a later, unforced change.
 - [force-overlooks-unenrolled-donors](bugs/force-overlooks-unenrolled-donors.md): `config disk --force` deleted last copies, and kept slices that unenrolled donors had.
+- [force-overlooks-unenrolled-donors-with-no-tracker](bugs/force-overlooks-unenrolled-donors-with-no-tracker.md): With no tracker, `config disk --force` deleted last copies before slices that unenrolled donors had.
 - [force-takes-an-import-for-a-safe-copy](bugs/force-takes-an-import-for-a-safe-copy.md): `config disk --force` left slices only in an imported file, and kept those that the seed had.
 - [force-takes-one-slice-for-a-version](bugs/force-takes-one-slice-for-a-version.md): `--force` deleted a last copy because the seed proved another slice of that version.
 - [force-takes-three-imports-for-a-safe-copy](bugs/force-takes-three-imports-for-a-safe-copy.md): `config disk --force` took three imported files for as safe as the seed.
@@ -706,6 +706,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [fresh-slice-is-not-watched](bugs/fresh-slice-is-not-watched.md): A slice that was overwritten within 20 s of its arrival went on counting as a copy.
 - [frozen-leave-skips-hand-over](bugs/frozen-leave-skips-hand-over.md): A `leave` that was stopped for 90 s gave up handing on as soon as it was continued.
 - [frozen-seed-gets-unserved-model-announced](bugs/frozen-seed-gets-unserved-model-announced.md): While the seed hung, `ban` announced a waiting `publish`, and new chats failed.
+- [full-browser-drops-a-collected-reply](bugs/full-browser-drops-a-collected-reply.md): A browser whose storage was full dropped a reply that it had collected.
 - [full-catalogue-blocks-theft-remedy](bugs/full-catalogue-blocks-theft-remedy.md): `rotate-key --stolen` failed if the catalogue was nearly full.
 - [full-disk-changes-a-conversations-version](bugs/full-disk-changes-a-conversations-version.md): A conversation that was held on a full disk went on with another version after a restart.
 - [full-disk-forgets-a-revocation](bugs/full-disk-forgets-a-revocation.md): A donor that heard of a revocation on a full disk forgot it at a restart.
@@ -754,6 +755,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [hung-disk-silences-a-donor](bugs/hung-disk-silences-a-donor.md): A donor whose disk took no writes fell silent at the next publish, and served nobody.
 - [hung-disk-stops-the-tracker](bugs/hung-disk-stops-the-tracker.md): A tracker whose disk hung lost every donor at the next publish.
 - [hung-drive-freezes-the-seed](bugs/hung-drive-freezes-the-seed.md): With one model on a drive that hung, the seed passed on no change of the catalogue.
+- [hung-drive-hangs-import](bugs/hung-drive-hangs-import.md): `import` waited for ever on a drive that did not answer.
 - [hung-drive-stops-other-chats](bugs/hung-drive-stops-other-chats.md): A network drive that stopped answering hung chats with other models.
 - [hung-file-stops-the-seed](bugs/hung-file-stops-the-seed.md): One model's file on a drive that hung stopped the seed from serving every other model.
 - [hung-import-hangs-the-chat](bugs/hung-import-hangs-the-chat.md): A chat hung when an imported file's drive stopped answering.
@@ -791,6 +793,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [join-leaves-a-secret-invite-readable](bugs/join-leaves-a-secret-invite-readable.md): `kestrel join` copied a named invite into a running node's settings file, which others could read.
 - [join-misses-running-settings-file](bugs/join-misses-running-settings-file.md): `kestrel join` left a revoked invite in the file of a donor that ran with `--config`.
 - [join-setting-outranks-join](bugs/join-setting-outranks-join.md): A `join` in the settings file outranked a later `kestrel join`, which still said that it had joined.
+- [joined-move-does-not-quite-end-a-stolen-key](bugs/joined-move-does-not-quite-end-a-stolen-key.md): After a move from before a theft, nothing said that the stolen key still worked on nodes of 82c33128.
 - [json-after-a-call-is-made](bugs/json-after-a-call-is-made.md): Plain JSON after a closed call is made as a second call.
 - [json-prints-nothing](bugs/json-prints-nothing.md): `--json` printed nothing for `config NAME VALUE`, `invite --revoke` and two forms of `enrol`.
 - [junk-uses-a-hosts-monthly-cap](bugs/junk-uses-a-hosts-monthly-cap.md): Junk sent to a tracker used up its host's monthly cap.
@@ -808,13 +811,15 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [killed-move-is-refused-after-old-privacy](bugs/killed-move-is-refused-after-old-privacy.md): A killed move could not go on, on a machine that had once been private.
 - [killed-stolen-folder-is-not-finished](bugs/killed-stolen-folder-is-not-finished.md): After a killed `rotate-key --stolen-folder`, the invites could not be made again under their names.
 - [kimi-vl-reasoning-reaches-content](bugs/kimi-vl-reasoning-reaches-content.md): Kimi-VL's reasoning came as content.
-- [known-banned-address-is-served-on-its-lan](bugs/known-banned-address-is-served-on-its-lan.md): A member whose address is banned still gets the model from a donor on its LAN.
+- [known-banned-address-is-served-on-its-lan](bugs/known-banned-address-is-served-on-its-lan.md): A member whose address was banned still got the model from a donor on its LAN.
 - [known-private-prefetch-confirms-a-guess](bugs/known-private-prefetch-confirms-a-guess.md): An idle private machine confirmed a guess at its prompt, by what it did not prefetch.
 - [known-proxy-only-name-leads-home](bugs/known-proxy-only-name-leads-home.md): A name that only the proxy could resolve led a volunteer's proxy into the home.
 - [lane-reset-is-not-counted](bugs/lane-reset-is-not-counted.md): A path that kept resetting lanes could go on being given them.
+- [large-enrolled-donor-pins-spare-copies](bugs/large-enrolled-donor-pins-spare-copies.md): Beside one very large enrolled donor, some spare copies never made way for a repair.
 - [large-integer-shown-as-a-string](bugs/large-integer-shown-as-a-string.md): An earlier call's integer above 2^63 was shown to DeepSeek V4 and Kimi K3 as a string.
 - [large-request-fails-anothers-template](bugs/large-request-fails-anothers-template.md): One oversized request made another client's chat template fail.
-- [last-donated-copies-go-before-spare-ones](bugs/last-donated-copies-go-before-spare-ones.md): A donor can delete a retired version's last donated copies, while others keep spare ones.
+- [large-schemas-fail-anothers-template-again](bugs/large-schemas-fail-anothers-template-again.md): Several huge schemas at once made another client's chat template fail.
+- [last-donated-copies-go-before-spare-ones](bugs/last-donated-copies-go-before-spare-ones.md): A donor deleted a retired version's last donated copies, while others kept spare ones.
 - [late-donor-shows-as-no-room](bugs/late-donor-shows-as-no-room.md): While a slow donor was late with its orders, `status` gave the cause as `no room`.
 - [late-drive-ends-older-privacy](bugs/late-drive-ends-older-privacy.md): A first start without the drive still ended the privacy of an earlier version's folder.
 - [late-drive-ends-privacy](bugs/late-drive-ends-privacy.md): One command while the drive of the slices was away ended privacy for good.
@@ -921,7 +926,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [min-length-frees-required-call](bugs/min-length-frees-required-call.md): After a string with a `minLength`, the grammar of a required call enforced nothing.
 - [mirror-at-home-is-never-asked](bugs/mirror-at-home-is-never-asked.md): A volunteer's hub mirror on their own network was never used.
 - [mirror-keeps-room-for-slices-with-no-source](bugs/mirror-keeps-room-for-slices-with-no-source.md): A nearly empty mirror took no repair while its own model had no source.
-- [mirrors-pin-spare-copies](bugs/mirrors-pin-spare-copies.md): Beside a mirror or an imported file, some spare copies never make way.
+- [mirrors-pin-spare-copies](bugs/mirrors-pin-spare-copies.md): Beside a mirror or an imported file, some spare copies never made way.
 - [mismatched-parts-are-published](bugs/mismatched-parts-are-published.md): `publish` signed parts of a split model that did not belong together.
 - [misplaced-field-is-dropped](bugs/misplaced-field-is-dropped.md): A question, a result or a tool's parameters in a neighbouring field was dropped.
 - [missed-relisting-shortens-the-week](bugs/missed-relisting-shortens-the-week.md): A donor that was off while a model was published and withdrawn again could delete it at once.
@@ -942,6 +947,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [moved-server-keeps-old-seed-address](bugs/moved-server-keeps-old-seed-address.md): After the server's tracker was given a new address, invites still had the seed's old one.
 - [moved-tracker-leaves-volunteers-at-the-old-server](bugs/moved-tracker-leaves-volunteers-at-the-old-server.md): Volunteers stayed with the old server after its tracker had moved, and got replaced models as confirmed.
 - [moved-tracker-takes-seeds-address](bugs/moved-tracker-takes-seeds-address.md): Moving only the tracker signed in a false address for the seed.
+- [named-version-leaves-no-record](bugs/named-version-leaves-no-record.md): A conversation changed version once its client stopped naming one.
 - [narrow-path-stalls-tcp](bugs/narrow-path-stalls-tcp.md): With UDP blocked, a path with a small MTU failed every chat.
 - [narrowed-path-stalls-a-connection](bugs/narrowed-path-stalls-a-connection.md): A path whose MTU shrank under a connection held a chat up for 41 s.
 - [nearly-full-disks-never-repair](bugs/nearly-full-disks-never-repair.md): Where nobody was enrolled and the disks were nearly full, a dead donor's slices sometimes stayed at two copies.
@@ -956,11 +962,13 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [new-swarm-keeps-stolen-tracker-key](bugs/new-swarm-keeps-stolen-tracker-key.md): A new swarm kept the tracker's stolen key if the thief had removed the operator's seed.
 - [newcomer-starves-behind-honest-crowd](bugs/newcomer-starves-behind-honest-crowd.md): A newcomer's chat failed behind a dozen honest chats at its only holder.
 - [ninth-publish-releases-unserved-model](bugs/ninth-publish-releases-unserved-model.md): After nine publishes of one name with the seed down, `ban` announced a version that nobody could serve.
+- [no-lan-chatter-gives-no-manifest](bugs/no-lan-chatter-gives-no-manifest.md): With no tracker, a chatter that had `no-lan` gave no manifest to a machine that named it.
 - [notice-calls-genuine-version-withdrawn](bugs/notice-calls-genuine-version-withdrawn.md): A machine that had only the notice of a theft called the current version withdrawn, and `rm --withdrawn` deleted it.
 - [nullable-is-ignored](bugs/nullable-is-ignored.md): `nullable: true` was ignored.
 - [num-ctx-is-ignored](bugs/num-ctx-is-ignored.md): Ollama's `num_ctx` was silently ignored.
 - [offline-chat-on-a-donor-shows-its-prompt](bugs/offline-chat-on-a-donor-shows-its-prompt.md): After an offline chat on a donor's machine, other members could confirm its prompt.
 - [offline-chat-shows-in-what-is-evicted](bugs/offline-chat-shows-in-what-is-evicted.md): What a cache evicted showed which slices an offline or private chat had used.
+- [offline-import-makes-a-machine-private](bugs/offline-import-makes-a-machine-private.md): An import after an offline chat made a machine private.
 - [old-catalogue-conflicts-after-join](bugs/old-catalogue-conflicts-after-join.md): After `catch-up` had joined a backup from before an upgrade, a returning volunteer refused the swarm's catalogue.
 - [old-host-fails-every-setting](bugs/old-host-fails-every-setting.md): While a `host` of an earlier version ran, every `config NAME VALUE` failed.
 - [old-invite-captures-a-volunteer](bugs/old-invite-captures-a-volunteer.md): Joining with an old invite could tie a volunteer to an old server for good.
@@ -971,7 +979,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [old-theft-revives-a-withdrawn-model](bugs/old-theft-revives-a-withdrawn-model.md): After a theft that 0c4d4d6 had declared, a withdrawn model could answer as the current one.
 - [old-version-is-lost-within-its-week](bugs/old-version-is-lost-within-its-week.md): Seconds after a replacement, nobody could fetch the old version, and half of it was only in the seed's old file.
 - [old-witnesses-hold-up-new-model](bugs/old-witnesses-hold-up-new-model.md): In a half-upgraded swarm with full disks, a new version stayed at two copies.
-- [old-witnesses-stop-repair](bugs/old-witnesses-stop-repair.md): In a half-upgraded swarm with full disks, repair could wait until the rest of the donors were upgraded.
+- [old-witnesses-stop-repair](bugs/old-witnesses-stop-repair.md): In a half-upgraded swarm with full disks, repair can wait until the rest of the donors are upgraded.
 - [ollama-calls-have-no-index](bugs/ollama-calls-have-no-index.md): The calls in an answer of Ollama's API were not numbered.
 - [ollama-generate-forgets-the-conversation](bugs/ollama-generate-forgets-the-conversation.md): A conversation through Ollama's `generate` silently lost its history.
 - [ollama-pull-takes-another-version](bugs/ollama-pull-takes-another-version.md): Ollama's `pull` of `NAME@VERSION` fetched another version, and reported success.
@@ -1020,7 +1028,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [page-reload-drops-a-waiting-message](bugs/page-reload-drops-a-waiting-message.md): A message that waited for an earlier reply was never asked if the page was reloaded.
 - [page-says-too-little](bugs/page-says-too-little.md): The volunteer's page gave a limit of 9223 PB, said nothing when Remove freed nothing, and lost a draft.
 - [page-table-drops-text](bugs/page-table-drops-text.md): The chat page left out part of a table's row.
-- [pages-show-wrong-figures](bugs/pages-show-wrong-figures.md): The web pages show some wrong figures and words.
+- [pages-show-wrong-figures](bugs/pages-show-wrong-figures.md): The web pages showed some wrong figures and words.
 - [parameter-named-mask-is-sorted-last](bugs/parameter-named-mask-is-sorted-last.md): Gemma 4 was shown a parameter named `mask` in another place than in Python.
 - [parts-of-two-commits-are-signed](bugs/parts-of-two-commits-are-signed.md): `publish` signed a split model whose parts came from two commits.
 - [passing-eio-deletes-copies](bugs/passing-eio-deletes-copies.md): Two seconds of read errors deleted intact copies.
@@ -1041,13 +1049,14 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [paused-donor-hides-anothers-import](bugs/paused-donor-hides-anothers-import.md): A paused donor kept a running one from serving the file that both had imported.
 - [paused-force-deletes-last-copies](bugs/paused-force-deletes-last-copies.md): `config disk --force` on a paused donor deleted last copies, and kept spare ones.
 - [paused-node-answers-packets](bugs/paused-node-answers-packets.md): A paused node still answered UDP packets, and went on with the dials that it had begun.
-- [paused-node-goes-on-with-a-handshake](bugs/paused-node-goes-on-with-a-handshake.md): A paused node goes on with a half-done QUIC handshake.
+- [paused-node-goes-on-with-a-handshake](bugs/paused-node-goes-on-with-a-handshake.md): A paused node went on with a half-done QUIC handshake.
 - [paused-seed-gets-unserved-model-announced](bugs/paused-seed-gets-unserved-model-announced.md): While the seed was paused, `invite` or `ban` announced a waiting `publish`, and new chats failed.
 - [paused-share-moves-the-seed](bugs/paused-share-moves-the-seed.md): A `share` with a given address that started while paused listed its seed at another port.
 - [paused-share-opens-ports-at-start](bugs/paused-share-opens-ports-at-start.md): A paused `share` that was started again opened its ports on the router, and only then closed them.
 - [paused-share-renews-ports](bugs/paused-share-renews-ports.md): A paused `share` went on renewing its ports with the router.
 - [piped-text-loses-indentation](bugs/piped-text-loses-indentation.md): The first line of piped or pasted text lost its indentation.
 - [piped-utf16-is-garbled](bugs/piped-utf16-is-garbled.md): A piped file in UTF-16 reached the model as garbage.
+- [piped-zero-byte-is-refused](bugs/piped-zero-byte-is-refused.md): `run` refused a piped log that had a zero byte.
 - [plain-call-reaches-content](bugs/plain-call-reaches-content.md): Four plain forms of a call reached the client as content.
 - [plausible-requests-refused](bugs/plausible-requests-refused.md): Some requests that real clients send were refused.
 - [popular-old-slice-is-not-found](bugs/popular-old-slice-is-not-found.md): A tracker named only the same 16 of the donors that had a retired slice.
@@ -1061,7 +1070,9 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [private-restart-changes-conversations-version](bugs/private-restart-changes-conversations-version.md): After a private restart, a conversation changed version if the new one had given its reply to another question.
 - [private-restart-changes-version](bugs/private-restart-changes-version.md): On a private machine, a conversation went on with new weights after a restart.
 - [private-run-fetches-from-a-housemate](bugs/private-run-fetches-from-a-housemate.md): `run --private` fetched from a housemate's donor that had a forwarded port.
+- [processes-each-take-the-whole-max-download](bugs/processes-each-take-the-whole-max-download.md): Separate processes on one data folder each took the whole `max-download`.
 - [processes-each-take-the-whole-max-upload](bugs/processes-each-take-the-whole-max-upload.md): Separate processes on one data folder each took the whole `max-upload`.
+- [proxy-hides-why-plain-http-fails](bugs/proxy-hides-why-plain-http-fails.md): Behind `HTTP_PROXY`, a site that needs its name failed with a bare 404.
 - [prune-after-rollback-deletes-model](bugs/prune-after-rollback-deletes-model.md): `rm --withdrawn` deleted a version that the operator had listed again.
 - [prune-frees-nothing-in-two-swarms](bugs/prune-frees-nothing-in-two-swarms.md): `rm --withdrawn` could not free a model that two swarms had both withdrawn.
 - [prune-keeps-removed-twin](bugs/prune-keeps-removed-twin.md): `rm b` and then `rm --withdrawn` freed nothing if a withdrawn `a` was the same file.
@@ -1074,10 +1085,12 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [pull-all-without-engine](bugs/pull-all-without-engine.md): `pull --all` said nothing of a missing llama.cpp, so no chat then worked offline.
 - [pull-beside-donor-evicts-and-fails](bugs/pull-beside-donor-evicts-and-fails.md): A pull that could not fit beside files shared with the donor evicted other models, and failed.
 - [pull-beside-rm](bugs/pull-beside-rm.md): `pull --all` succeeded with half of a model if `rm` ran meanwhile.
+- [pull-gives-up-on-short-waits](bugs/pull-gives-up-on-short-waits.md): A pull gave up on a web server that kept asking for a short wait.
 - [pull-gives-up-within-a-stated-limit](bugs/pull-gives-up-within-a-stated-limit.md): A pull gave up within a web server's stated limit.
 - [pull-leans-on-removed-import](bugs/pull-leans-on-removed-import.md): Nothing said that a pulled version still needed the imported file of a removed one.
 - [pull-misses-failed-sync](bugs/pull-misses-failed-sync.md): After a passing write error, `pull --all` could succeed with slices missing.
 - [pull-starves-behind-three-chats](bugs/pull-starves-behind-three-chats.md): A pull failed behind three honest chats at its only holder.
+- [pull-starves-beside-a-stuck-chat](bugs/pull-starves-beside-a-stuck-chat.md): A pull got nothing from a busy holder while its node's chat waited for something else.
 - [pydantic-bounds-refused](bugs/pydantic-bounds-refused.md): Schemas with pydantic's own names for bounds were refused.
 - [pydantic-word-boundary-is-ascii](bugs/pydantic-word-boundary-is-ascii.md): In a pattern of pydantic's, `\b` knew only ASCII letters.
 - [python-list-becomes-string](bugs/python-list-becomes-string.md): An argument that was written as a Python list reached the client as a string.
@@ -1091,7 +1104,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [quoted-invite-is-refused](bugs/quoted-invite-is-refused.md): An invite from a mail or a chat was refused as mistyped.
 - [quoted-json-becomes-a-call](bugs/quoted-json-becomes-a-call.md): Llama's prose that quoted the JSON of a call became a call.
 - [quoted-plural-fails-a-meant-call](bugs/quoted-plural-fails-a-meant-call.md): A meant call failed after a word such as 'docs' in single quotes.
-- [random-refusals-fail-a-chat](bugs/random-refusals-fail-a-chat.md): A web server that refuses most requests at random, and does not say for how long, fails a chat.
+- [random-refusals-fail-a-chat](bugs/random-refusals-fail-a-chat.md): A web server that refused most requests at random, and did not say for how long, failed a chat.
 - [rare-constructs-change-the-prompt](bugs/rare-constructs-change-the-prompt.md): A tool's result lost its name, and some rare constructs gave another prompt than Python's.
 - [rate-limited-web-server-stalls-pull](bugs/rate-limited-web-server-stalls-pull.md): A web server that allows five requests a second and no burst failed a chat.
 - [read-error-deletes-a-file](bugs/read-error-deletes-a-file.md): A passing read error deleted a slice's file.
@@ -1111,6 +1124,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [refused-ban-is-reported-as-sent](bugs/refused-ban-is-reported-as-sent.md): A ban that a tracker refused was reported as sent.
 - [refused-catalogue-counts-as-confirmed](bugs/refused-catalogue-counts-as-confirmed.md): A chatter that had refused a tracker's catalogue still called its own confirmed.
 - [refused-copy-evicts](bugs/refused-copy-evicts.md): An `import --copy` that was refused had already evicted an older version.
+- [refused-copy-fetches-a-header](bugs/refused-copy-fetches-a-header.md): An `import --copy` that had no room evicted weights all the same.
 - [refused-init-replaces-node-keys](bugs/refused-init-replaces-node-keys.md): A `share` or `init` that failed, because `operator/` was on a drive that was away, replaced the tracker's and the seed's keys.
 - [refused-leave-takes-last-copies-offline](bugs/refused-leave-takes-last-copies-offline.md): A `leave` that refused had already removed the donor's service, so the copies that it kept were served to nobody.
 - [refused-rm-ends-background-pull](bugs/refused-rm-ends-background-pull.md): `rm` cancelled a background pull although it was refused, and `rm --withdrawn` one that would have followed the new version.
@@ -1126,7 +1140,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [remounted-drive-stays-uncounted](bugs/remounted-drive-stays-uncounted.md): After a donor's drive was unmounted for a moment, its copies were served to nobody.
 - [removal-without-the-drive-ends-older-privacy](bugs/removal-without-the-drive-ends-older-privacy.md): A chat and a removal without the drive ended the privacy of an earlier version's folder.
 - [removed-donor-is-still-enrolled](bugs/removed-donor-is-still-enrolled.md): `enrol --remove` succeeded, but the donor went on counting.
-- [removed-revoked-donor-stays-enrolled](bugs/removed-revoked-donor-stays-enrolled.md): `enrol --remove` on a revoked donor succeeds, but can leave it on the list.
+- [removed-revoked-donor-stays-enrolled](bugs/removed-revoked-donor-stays-enrolled.md): `enrol --remove` on a revoked donor succeeded, but could leave it on the list.
 - [removed-seed-is-counted](bugs/removed-seed-is-counted.md): `status` counted a seed that had been removed from the catalogue.
 - [removed-tracker-holds-model-back](bugs/removed-tracker-holds-model-back.md): A removed tracker that still ran could make a ban go out with an earlier version of a model.
 - [renamed-folder-forgets-its-drive](bugs/renamed-folder-forgets-its-drive.md): A data folder that was renamed while its drive was away forgot the drive.
@@ -1135,8 +1149,10 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [repair-ignores-the-returned-file](bugs/repair-ignores-the-returned-file.md): A repair went on waiting for room after a retired model's file had come back to the seed.
 - [repair-ignores-the-returned-seed](bugs/repair-ignores-the-returned-seed.md): A repair went on waiting for room after the seed had come back.
 - [repair-waits-as-a-spare-copy](bugs/repair-waits-as-a-spare-copy.md): Under chats, a slice that was on order as a spare copy took up to six times the bound to be repaired.
+- [repeated-change-after-a-rollback-is-undone](bugs/repeated-change-after-a-rollback-is-undone.md): `catch-up` undid a revocation that was repeated after a rollback.
 - [repeated-command-does-not-sync](bugs/repeated-command-does-not-sync.md): After a failed sync, running the command again saved nothing.
 - [repeated-move-trusts-failed-write](bugs/repeated-move-trusts-failed-write.md): A move that was run again after a write error deleted the cache, and left a file that was never saved.
+- [repeated-slow-schema-shuts-out-others](bugs/repeated-slow-schema-shuts-out-others.md): A client that kept sending one slow schema made everybody else's schemas fail.
 - [repeated-withdraw-cancels-the-staged-version](bugs/repeated-withdraw-cancels-the-staged-version.md): Running `withdraw` again silently cancelled the staged version.
 - [replaced-catalogue-drops-waiting-publish](bugs/replaced-catalogue-drops-waiting-publish.md): Copying the tracker's catalogue over a lost one dropped a `publish` that was waiting for the seed.
 - [replaced-turn-not-kept](bugs/replaced-turn-not-kept.md): A turn on a replaced version could not fetch its lost weights again, although donors had them.
@@ -1164,20 +1180,24 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [restarted-serve-ends-a-conversations-privacy](bugs/restarted-serve-ends-a-conversations-privacy.md): A conversation lost its privacy when `serve` was restarted or suspended.
 - [restarted-serve-strands-conversation](bugs/restarted-serve-strands-conversation.md): A conversation in the terminal never recovered from a restart of `serve`.
 - [restarted-tracker-rescues-nothing](bugs/restarted-tracker-rescues-nothing.md): A second tracker that had been restarted never ordered the repair that the first neglected.
-- [restarted-tracker-spends-the-reserve](bugs/restarted-tracker-spends-the-reserve.md): Where nobody is enrolled, a restarted tracker gives the room for repairs to a model that does not fit.
+- [restarted-tracker-spends-the-reserve](bugs/restarted-tracker-spends-the-reserve.md): Where nobody was enrolled, a restarted tracker gave the room for repairs to a model that did not fit.
 - [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.
+- [restore-changes-the-version-of-a-newly-used-model](bugs/restore-changes-the-version-of-a-newly-used-model.md): After a restore, a conversation with a model that the backup had not used changed version.
 - [restore-drops-waiting-publish](bugs/restore-drops-waiting-publish.md): After a restore, `catch-up` undid a `publish` that had been waiting for the seed.
 - [restore-forgets-an-offline-conversations-version](bugs/restore-forgets-an-offline-conversations-version.md): After a restore, a conversation that had begun offline on a replaced version changed versions.
 - [restore-lists-a-replaced-seed-key-again](bugs/restore-lists-a-replaced-seed-key-again.md): A restore made a seed's replaced key trusted again.
+- [restore-moves-a-conversation-to-another-swarms-model](bugs/restore-moves-a-conversation-to-another-swarms-model.md): After a restore, a conversation went on with another swarm's model.
 - [restore-pins-an-old-licence-on-new-versions](bugs/restore-pins-an-old-licence-on-new-versions.md): After a restore, later versions of a model were shown under an earlier one's licence.
 - [restore-revives-stolen-seed-key](bugs/restore-revives-stolen-seed-key.md): After `rotate-key --stolen-folder`, a restore signed the stolen seed key back into the catalogue.
 - [restore-revives-undone-waiting-version](bugs/restore-revives-undone-waiting-version.md): After a restore, `catch-up` brought back a waiting version that the operator had undone.
+- [restore-with-a-replaced-seed-key-is-not-noticed](bugs/restore-with-a-replaced-seed-key-is-not-noticed.md): A restore with a replaced seed key was not reported as behind.
 - [restored-branch-calls-withdrawn-replaced](bugs/restored-branch-calls-withdrawn-replaced.md): A node that joined a restored server before `catch-up` could count a withdrawn version as replaced.
 - [restored-chatter-changes-a-conversations-version](bugs/restored-chatter-changes-a-conversations-version.md): After a chatter's folder was restored, a conversation went on with another version.
 - [restored-copies-count-unsynced](bugs/restored-copies-count-unsynced.md): A donor vouched for files that had been copied into its folder and had not reached the disk.
 - [restored-discard-deletes-a-later-model](bugs/restored-discard-deletes-a-later-model.md): A `discard` from before the backup destroyed a model that was published later.
 - [restored-file-is-served-late](bugs/restored-file-is-served-late.md): A seed served a large file that was put back only as fast as it could read it again.
 - [restored-folder-prints-a-revoked-invite](bugs/restored-folder-prints-a-revoked-invite.md): `invite` in a restored folder printed an invite that the swarm had revoked.
+- [restored-page-shows-settings-that-it-does-not-send](bugs/restored-page-shows-settings-that-it-does-not-send.md): A restored page showed settings that it did not send.
 - [restored-seed-at-a-new-address-leaves-its-old-key-listed](bugs/restored-seed-at-a-new-address-leaves-its-old-key-listed.md): A seed that was restored without its key at a new address left the old key listed.
 - [restored-seed-forgets-the-replaced-version](bugs/restored-seed-forgets-the-replaced-version.md): After a restore, the seed no longer freed room for a new version.
 - [restored-seed-proves-no-replaced-version](bugs/restored-seed-proves-no-replaced-version.md): After a restore, donors that held a replaced version could not leave.
@@ -1189,13 +1209,15 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [restored-server-readmits-whom-it-knows-is-revoked](bugs/restored-server-readmits-whom-it-knows-is-revoked.md): A restored server served a revoked member, although it had heard of the revocation.
 - [restored-server-that-signed-confirms-a-replaced-version](bugs/restored-server-that-signed-confirms-a-replaced-version.md): A restored server that had signed anything confirmed its old catalogue.
 - [restored-share-strands-friends](bugs/restored-share-strands-friends.md): A link with a swarm's new address said "Joined" and did nothing.
+- [restored-tracker-admits-a-removed-seed](bugs/restored-tracker-admits-a-removed-seed.md): A restored tracker admitted a seed that it knew the swarm had removed.
+- [restored-tracker-counts-a-donor-that-was-unenrolled](bugs/restored-tracker-counts-a-donor-that-was-unenrolled.md): A restored tracker counted a donor that it knew the swarm had unenrolled.
 - [restored-tracker-strands-volunteers](bugs/restored-tracker-strands-volunteers.md): Volunteers never dialled the new tracker of a server that was restored from an old backup.
 - [resumed-move-offers-private-weights](bugs/resumed-move-offers-private-weights.md): A move that was resumed after `rm` offered a private chat's weights.
 - [resumed-tracker-skips-catching-up](bugs/resumed-tracker-skips-catching-up.md): After `resume`, a tracker took itself to be up to date.
 - [retired-key-stops-the-operator](bugs/retired-key-stops-the-operator.md): A key that `rotate-key` had retired could stop the operator's commands.
 - [retired-model-holds-back-second-copies](bugs/retired-model-holds-back-second-copies.md): On disks full of a retired model, no new slice got a second copy until a slow model had wholly arrived.
 - [retired-room-is-never-moved-into](bugs/retired-room-is-never-moved-into.md): A repair waited although a copy could have been moved into a retired model's room to make way for it.
-- [retired-room-slows-repair](bugs/retired-room-slows-repair.md): While a replaced model fills the disks, the repair of thousands of small slices takes longer than its bound.
+- [retired-room-slows-repair](bugs/retired-room-slows-repair.md): While a replaced model filled the disks, the repair of thousands of small slices took longer than its bound.
 - [retry-in-second-tab-loses-reply](bugs/retry-in-second-tab-loses-reply.md): A Retry in a second tab threw away the reply that the first was still getting.
 - [returned-drive-hides-retired-room](bugs/returned-drive-hides-retired-room.md): A drive that was mounted a few seconds late held up repair for up to an hour.
 - [returning-second-tracker-confirms-a-replaced-version](bugs/returning-second-tracker-confirms-a-replaced-version.md): A second tracker that had missed a replacement confirmed the old version.
@@ -1206,6 +1228,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [revoked-member-returns-to-an-upgraded-swarm](bugs/revoked-member-returns-to-an-upgraded-swarm.md): In an upgraded swarm, a revoked member got back in with no other invite.
 - [revoked-present-donor-stays-in](bugs/revoked-present-donor-stays-in.md): Revoking a donor that `enrol --present` had enrolled did not shut it out.
 - [revoking-a-renewed-name-revokes-nothing](bugs/revoking-a-renewed-name-revokes-nothing.md): Revoking a name that had been used again shut nobody out.
+- [revoking-with-host-stopped-misses-earlier-builds](bugs/revoking-with-host-stopped-misses-earlier-builds.md): A donor that was revoked while no tracker answered was still served by nodes of 82c33128.
 - [rewritten-question-changes-version](bugs/rewritten-question-changes-version.md): A client that rewrites its earlier questions was moved to other weights.
 - [right-key-is-refused-beside-another](bugs/right-key-is-refused-beside-another.md): The right key in `X-Api-Key` was refused if the request had another token too.
 - [rm-after-going-back-deletes-current](bugs/rm-after-going-back-deletes-current.md): `rm --withdrawn` deleted the current version, if an earlier Kestrel had pulled it after a removal.
@@ -1224,6 +1247,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [rotation-after-a-rollback-confirms-a-replaced-version](bugs/rotation-after-a-rollback-confirms-a-replaced-version.md): After a disk was rolled back to a snapshot, `rotate-key` let the tracker confirm a replaced version.
 - [rotation-after-restore-undoes-changes](bugs/rotation-after-restore-undoes-changes.md): `rotate-key` on a restored server undid newer changes, once one out-of-date donor had connected.
 - [rotation-retires-a-newer-key](bugs/rotation-retires-a-newer-key.md): `rotate-key` on a moved server retired the swarm's newer key.
+- [rotation-retires-a-newer-key-with-no-theft](bugs/rotation-retires-a-newer-key-with-no-theft.md): `rotate-key` on a moved server retired a key that the folder never had.
 - [rotten-imports-still-stop-chats](bugs/rotten-imports-still-stop-chats.md): Chats failed if a file that had been imported under several names rotted.
 - [run-ignores-context-variable](bugs/run-ignores-context-variable.md): Under `serve`, `KESTREL_CONTEXT` was silently ignored by `run`.
 - [run-link-forgets-limits](bugs/run-link-forgets-limits.md): Limits that were given with `run LINK` were forgotten.
@@ -1239,13 +1263,14 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [schema-invents-time-zone](bugs/schema-invents-time-zone.md): Under a schema, a model was made to invent a time zone.
 - [schema-key-forges-a-message](bugs/schema-key-forges-a-message.md): A key in a tool's schema could still forge a message.
 - [second-catch-up-must-drop-changes](bugs/second-catch-up-must-drop-changes.md): After `catch-up` had joined a partly up-to-date donor's changes, the next one could not join the rest.
+- [second-move-leaves-the-old-server-trusted](bugs/second-move-leaves-the-old-server-trusted.md): A second move from the same backup left the old server trusted.
 - [second-rival-hides-a-withdrawal](bugs/second-rival-hides-a-withdrawal.md): A restored server handed out a withdrawn model, because it remembered only one rival.
-- [second-seed-ends-a-first-that-is-down](bugs/second-seed-ends-a-first-that-is-down.md): A second seed that starts while the first is down unlists the first.
+- [second-seed-ends-a-first-that-is-down](bugs/second-seed-ends-a-first-that-is-down.md): A second seed that started while the first was down unlisted the first.
 - [second-seed-from-the-backup-bans-the-first](bugs/second-seed-from-the-backup-bans-the-first.md): A second seed that was made from the backup unlisted and banned the first.
 - [second-seed-undoes-a-replacement](bugs/second-seed-undoes-a-replacement.md): A second seed that lacked a new model's file signed the replaced version back in.
 - [second-terminal-loses-its-chatter](bugs/second-terminal-loses-its-chatter.md): A second terminal's conversation failed with no remedy once the first had left.
 - [second-tracker-fills-disks-and-stops-repair](bugs/second-tracker-fills-disks-and-stops-repair.md): A lying tracker that no donor followed filled every disk with needless copies, and so stopped repair for good.
-- [second-tracker-hands-out-what-it-knows-is-replaced](bugs/second-tracker-hands-out-what-it-knows-is-replaced.md): A second tracker that took a restored server's catalogue hands out what it knows is replaced.
+- [second-tracker-hands-out-what-it-knows-is-replaced](bugs/second-tracker-hands-out-what-it-knows-is-replaced.md): A second tracker that took a restored server's catalogue handed out what it knew was replaced.
 - [seed-announces-a-version-whose-file-is-away](bugs/seed-announces-a-version-whose-file-is-away.md): The seed announced a replacement whose file it could not open, and new chats then failed.
 - [seed-drops-the-version-that-the-swarm-keeps](bugs/seed-drops-the-version-that-the-swarm-keeps.md): While a replacement waited for its file, the seed stopped serving the earlier version.
 - [seed-hears-only-one-rival](bugs/seed-hears-only-one-rival.md): The seed heard of only one rival.
@@ -1284,7 +1309,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [show-refuses-a-continuing-name](bugs/show-refuses-a-continuing-name.md): `/api/show` gave 404 for `NAME~VERSION`, which `/api/chat` takes.
 - [shown-call-fails-under-tool-choice-none](bugs/shown-call-fails-under-tool-choice-none.md): Under `"tool_choice": "none"`, a reply that showed the form of a call failed.
 - [shut-out-peers-hide-the-fork](bugs/shut-out-peers-hide-the-fork.md): In a closed swarm, volunteers whose invites were newer than a restored backup could not report the fork.
-- [slices-wait-long-for-their-syncs](bugs/slices-wait-long-for-their-syncs.md): On a disk that syncs slowly, a pull waits in silence, and a power cut can undo a chat that has worked.
+- [slices-wait-long-for-their-syncs](bugs/slices-wait-long-for-their-syncs.md): On a disk that syncs slowly, a pull waited in silence, and a power cut could undo a chat that had worked.
 - [slow-catalogue-lets-a-stale-folder-sign](bugs/slow-catalogue-lets-a-stale-folder-sign.md): Over a slow link, a folder that was behind the swarm signed a change.
 - [slow-donors-hold-the-seed](bugs/slow-donors-hold-the-seed.md): Slow donors could hold all of the seed's places for first copies.
 - [slow-holders-are-hung-up-on](bugs/slow-holders-are-hung-up-on.md): A node with a fast link hung up on holders that were slow themselves.
@@ -1314,6 +1339,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
 - [spare-that-rots-under-a-running-donor-is-not-mended](bugs/spare-that-rots-under-a-running-donor-is-not-mended.md): A spare manifest that rotted while its donor ran was not mended, so a second fault lost a retired version's manifest.
 - [split-address-with-a-query](bugs/split-address-with-a-query.md): `publish` refused a split model whose address has a query.
+- [split-after-a-theft-loses-one-side](bugs/split-after-a-theft-loses-one-side.md): A backup from before a theft chose one side of a split swarm by itself.
 - [split-after-a-theft-refuses-every-catch-up](bugs/split-after-a-theft-refuses-every-catch-up.md): A backup from before a theft could not catch up with a split swarm.
 - [split-import-lost-with-one-part](bugs/split-import-lost-with-one-part.md): With one file of an imported model missing, the others were ignored too.
 - [split-synthetic-model-differs](bugs/split-synthetic-model-differs.md): A synthetic model in parts gave one reply from the file and another in the swarm.
@@ -1359,6 +1385,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [stopped-retry-erases-the-reply](bugs/stopped-retry-erases-the-reply.md): A `/retry` that was stopped while reasoning erased the earlier reply.
 - [stopped-retry-unmarks-a-broken-reply](bugs/stopped-retry-unmarks-a-broken-reply.md): After Retry and Stop, the page showed a broken reply with no mark, and dropped the new words.
 - [stopped-web-pull-loses-what-arrived](bugs/stopped-web-pull-loses-what-arrived.md): Stopping a download from a web server lost what had come of the unfinished slices.
+- [storm-270331-leaves-three-slices-short](bugs/storm-270331-leaves-three-slices-short.md): In one long storm with nobody enrolled, three slices stayed at two copies.
 - [storm-discards-before-its-timed-trials](bugs/storm-discards-before-its-timed-trials.md): The storm ran `discard` before all its timed trials, and never checked a retired version's last copies.
 - [storm-ends-before-an-attack-has-hit](bugs/storm-ends-before-an-attack-has-hit.md): A storm failed because its only attack on manifests came while a tracker was down.
 - [stranger-makes-share-upload](bugs/stranger-makes-share-upload.md): A stranger could make a `share` upload six times what it sent.
@@ -1391,14 +1418,17 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [template-leaves-out-the-question](bugs/template-leaves-out-the-question.md): With some chat templates the model never saw the question, and its answer got status 200.
 - [template-loses-white-space](bugs/template-loses-white-space.md): Chat templates lost white space.
 - [template-prints-lists-without-escapes](bugs/template-prints-lists-without-escapes.md): Qwen3-Coder's prompt differed from its publisher's for a nested schema.
+- [template-that-asks-for-pad-token-is-refused](bugs/template-that-asks-for-pad-token-is-refused.md): A template that only asked `pad_token is defined` was refused.
 - [terminal-escapes](bugs/terminal-escapes.md): A tracker or an operator could send escapes to a volunteer's terminal.
 - [text-beside-a-call-is-dropped](bugs/text-beside-a-call-is-dropped.md): gpt-oss was not shown the text beside an earlier call, nor an enum's null.
 - [thief-revives-removed-tracker](bugs/thief-revives-removed-tracker.md): A thief of the signing key could make `rotate-key --stolen` list a removed tracker again.
 - [think-tag-cuts-earlier-reply](bugs/think-tag-cuts-earlier-reply.md): An earlier reply that mentioned `</think>` lost all that came before the tag.
 - [three-more-quotations-make-the-call](bugs/three-more-quotations-make-the-call.md): A quoted call was made if its quotation began with a possessive, two digits, or a fence amid a line.
+- [throttled-udp-fails-a-chat-behind-nat](bugs/throttled-udp-fails-a-chat-behind-nat.md): Throttled UDP failed a chat whose only holder was behind NAT.
 - [throttled-udp-fails-chat-though-tcp-works](bugs/throttled-udp-fails-chat-though-tcp-works.md): A chat failed on a network that throttles UDP, although TCP ran at full speed.
 - [tie-between-versions-changes-version](bugs/tie-between-versions-changes-version.md): A trimmed conversation changed version if another had begun with its first exchange.
 - [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
+- [tiny-donor-gets-no-trial](bugs/tiny-donor-gets-no-trial.md): A donor with room for one slice got no trial while any copy was missing.
 - [tiny-temperature-gives-nonsense](bugs/tiny-temperature-gives-nonsense.md): A temperature of 1e-45 gave nonsense, with status 200.
 - [tool-named-think-is-garbled](bugs/tool-named-think-is-garbled.md): A tool named `think` reaches the model with stray bytes before its name.
 - [tool-runner-refused](bugs/tool-runner-refused.md): The agent loop of Anthropic's package failed at its first request.
@@ -1420,6 +1450,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [unclean-path-counts-as-chat](bugs/unclean-path-counts-as-chat.md): A path with an escaped `..` counted as a chat API, though the router sent it elsewhere.
 - [unclosed-reasoning-is-an-empty-success](bugs/unclosed-reasoning-is-an-empty-success.md): `run` wrote nothing and succeeded if the model ended within its reasoning.
 - [uncounted-copies-displace-withdrawn-model](bugs/uncounted-copies-displace-withdrawn-model.md): Donors that were not enrolled deleted a withdrawn model's last copies to make spare copies.
+- [unenrolling-a-renewed-name-takes-its-old-key](bugs/unenrolling-a-renewed-name-takes-its-old-key.md): `enrol --remove NAME` took the old key of a name that had been used again.
 - [unenrolling-lets-a-revoked-donor-back](bugs/unenrolling-lets-a-revoked-donor-back.md): `enrol --remove` on a revoked donor let it back in.
 - [unfinished-move-cannot-be-taken-back](bugs/unfinished-move-cannot-be-taken-back.md): A move that could never finish emptied the cache into a file that no command took back.
 - [unfollowed-tracker-never-evicts](bugs/unfollowed-tracker-never-evicts.md): Behind a first tracker that ordered nothing, repair on full disks waited for room.
@@ -1441,6 +1472,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [upgrade-locks-guests-out](bugs/upgrade-locks-guests-out.md): After an upgrade, a model that only other users had fetched shut them out of the rest.
 - [upgrade-offers-moved-private-weights](bugs/upgrade-offers-moved-private-weights.md): After an upgrade, an unfinished move's private weights were offered.
 - [upgrade-ties-the-page-to-one-model](bugs/upgrade-ties-the-page-to-one-model.md): After the upgrade, a packaged service's page was refused every model but the last one used.
+- [upgraded-donor-on-its-own-drive-does-not-start](bugs/upgraded-donor-on-its-own-drive-does-not-start.md): An upgraded donor whose `disk` exceeded its own drive did not start.
 - [upgraded-donors-stop-repair](bugs/upgraded-donors-stop-repair.md): When donors upgraded before their tracker, repair stopped for good.
 - [upgraded-tracker-changes-swarm](bugs/upgraded-tracker-changes-swarm.md): After an upgrade, a tracker on a machine that had once run `init` served that swarm in place of the one that it had joined.
 - [upload-bursts-past-its-cap](bugs/upload-bursts-past-its-cap.md): Uploads to many networks left in bursts, far above `max-upload`.
@@ -1465,10 +1497,12 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [withdrawn-model-displaced-beside-free-room](bugs/withdrawn-model-displaced-beside-free-room.md): A new model's copies deleted a withdrawn model, although other donors had room for them ten times over.
 - [withdrawn-version-is-fetched-again](bugs/withdrawn-version-is-fetched-again.md): A withdrawn version was fetched again once its name had been given to other weights.
 - [withheld-room-ignores-a-returned-web-server](bugs/withheld-room-ignores-a-returned-web-server.md): Retired room stayed withheld for up to ten minutes after its web server had come back.
+- [withheld-room-outlasts-a-web-servers-lies](bugs/withheld-room-outlasts-a-web-servers-lies.md): Retired room stayed withheld long after a web server had stopped sending wrong bytes.
 - [witness-proves-an-unsynced-file](bugs/witness-proves-an-unsynced-file.md): A seed or a donor was a witness with a file that a power cut would have lost.
-- [witnesses-slow-a-lowered-cap](bugs/witnesses-slow-a-lowered-cap.md): A lowered `disk` takes over a minute if gigabytes, or over a thousand slices, rest on a few holders.
+- [witnesses-slow-a-lowered-cap](bugs/witnesses-slow-a-lowered-cap.md): A lowered `disk` took over a minute if over a thousand slices rested on a few donors.
 - [woken-donor-deletes-on-old-evidence](bugs/woken-donor-deletes-on-old-evidence.md): A donor that woke from a pause went on deleting on old evidence.
 - [woken-node-confirms-a-replaced-version](bugs/woken-node-confirms-a-replaced-version.md): After a pause, `serve` started new conversations on a replaced version, and called it confirmed.
+- [word-between-bars-becomes-a-token](bugs/word-between-bars-becomes-a-token.md): A plain word became a control token if the template put it between `<|` and `|>`.
 - [wrong-clock-skips-the-week](bugs/wrong-clock-skips-the-week.md): A wrong clock could make a donor delete a withdrawn model at once.
 - [wrong-clock-stretches-retry-after](bugs/wrong-clock-stretches-retry-after.md): On a machine whose clock was behind, a two-second `Retry-After` shut the web server out for an hour.
 - [xhigh-effort-is-taken-for-max](bugs/xhigh-effort-is-taken-for-max.md): A request for `xhigh` reasoning got `max`, although the model has both.

@@ -31,6 +31,7 @@ Spare copies had the same mistake: beside a retired model that filled half of ea
 | and slices with one copy keep to the bookings | 0 | 0 |
 
 On the real programs, seven donors kept a replaced version whose file was gone, two had most of the empty room, and two died with the seed. Of 258 slices, 15 stayed at two copies on 82c33128, and 8 on 5a54d35f. With the fix none did, in three runs.
+Storm 270331 passed with the fix too, but that shows little. Its disks were fuller this time, so the checker found that the repair could not fit, and ran `discard` first.
 
 **Cost.** A slice with one copy may queue at a busy donor, while a small one fetches a third copy that has no other place. Tight disks get fewer spare copies during a retired model's week.
 With 1,000 donors and 10,000 new slices that did not quite fit in empty room, a round of planning took 170 ms against 60. With 400,000 it took about 300 ms, as before.
