@@ -158,7 +158,7 @@ func (c *Chatter) finishWhole(ctx context.Context, name string, id manifest.Mode
 		return false
 	}
 	c.cfg.Store.Cache.Hold(retain.Pull, m.HashesOf(all)...)() // An export must now leave the slices that it has fetched.
-	if c.cfg.Store.Sync(ctx) != nil || c.disk.verify(ctx, m, all) != nil {
+	if c.cfg.Store.Save(ctx, m.HashesOf(all)) != nil || c.disk.verify(ctx, m, all) != nil {
 		return false
 	}
 	return len(c.disk.missing(m, all)) == 0 && c.saveManifest(m) == nil

@@ -158,14 +158,16 @@ func (c *Chatter) makesRoomFor(models, removed, kept []*manifest.Manifest) bool 
 // fetchHeaders stores the slices that hold some models' headers, and evicts nothing for them.
 func (c *Chatter) fetchHeaders(ctx context.Context, models []*manifest.Manifest) error {
 	for _, m := range models {
+		var headers []manifest.Hash
 		_, err := m.ReadHeaders(func(i int) ([]byte, error) {
+			headers = append(headers, m.Slice(i).Hash)
 			if err := c.fetcher.fetch(ctx, wire.ClassDemand, false, m.RefsOf([]int{i})); err != nil {
 				return nil, err
 			}
 			return c.fetcher.readSlice(ctx, m, i, nil)
 		})
 		if err == nil {
-			err = c.cfg.Store.Sync(ctx)
+			err = c.cfg.Store.Save(ctx, headers)
 		}
 		if err != nil {
 			return err

@@ -2,10 +2,14 @@ package chatter_test
 
 import (
 	"bytes"
+	"context"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
@@ -174,4 +178,23 @@ func TestAReplacedVersionStaysWhileTheNewManifestCannotBeHad(t *testing.T) {
 		t.Errorf("the removal gave %v, and left %d slices", err, u.held(s.Model))
 	}
 	must(u.Remove(t.Context(), u.model))(t)
+}
+
+func TestAnOldFailureToSaveDoesNotStopARemoval(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	slice := s.Model.Slice(s.Model.Len() - 1)
+	obstacle := filepath.Join(u.Store().Dir(), fmt.Sprintf("%v-%d-%d", slice.Hash, slice.Bytes, slice.ChunkBytes))
+	must(0, os.MkdirAll(filepath.Join(obstacle, "folder"), 0o700))(t)
+	ctx, stop := context.WithCancel(t.Context())
+	var pulling sync.WaitGroup
+	pulling.Go(func() { u.Pull(ctx, u.model, true) })
+	s.Await("a save to fail", func() bool { return u.Store().Save(t.Context(), []manifest.Hash{slice.Hash}) != nil })
+	stop()
+	pulling.Wait()
+	must(0, os.RemoveAll(obstacle))(t)
+	u.pull(u.model)
+	u.publishNewHeader()
+	must(u.Prune(t.Context()))(t)
 }
