@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 
@@ -34,10 +35,13 @@ func (n *Node) shareCatalogWithSibling() {
 		_, _ = n.metadata.Offer(SavedCatalog(n.cfg.SiblingDir, root))
 		n.metadata.OfferTheftNotice(metadata.SavedTheftNotice(libraryOf(n.cfg.SiblingDir, root), root))
 	}
-	sibling := n.cfg.siblingMetadata()
-	if sibling == nil {
+	if n.cfg.Sibling == nil {
+		if n.cfg.SiblingDir != "" {
+			n.tasks.Go(n.tellStoppedSibling)
+		}
 		return
 	}
+	sibling := n.cfg.Sibling.metadata
 	_, _ = n.metadata.Offer(sibling.Envelope())
 	pass := func(from, to *metadata.Store) {
 		for c := range from.Watch(n.ctx) {
@@ -49,4 +53,22 @@ func (n *Node) shareCatalogWithSibling() {
 	}
 	n.tasks.Go(func() { pass(sibling, n.metadata) })
 	n.tasks.Go(func() { pass(n.metadata, sibling) })
+}
+
+// tellStoppedSibling saves what the node hears in its sibling's library, until the node stops, so that the news outlives a donor's
+// folder. It leaves the catalogue of a sibling that is running alone, since two writers would delete each other's temporary files.
+func (n *Node) tellStoppedSibling() {
+	dir := n.cfg.SiblingDir
+	root := n.cfg.Invite.Root
+	for range n.metadata.Watch(n.ctx) {
+		envelope := n.metadata.Envelope()
+		if differs := envelope != nil && !bytes.Equal(envelope, SavedCatalog(dir, root)); differs && !InUse(dir) {
+			if library := swarmdir.Open(dir, root); library != nil && library.Catalog().Version < n.metadata.Catalog().Version {
+				_, _ = library.Offer(envelope)
+			}
+		}
+		if notice := n.metadata.TheftNotice(); notice != nil {
+			SaveTheftNotice(dir, root, notice)
+		}
+	}
 }

@@ -85,7 +85,7 @@ func version(library string, root catalog.Key) uint64 {
 }
 
 // Open returns the catalogue and the manifests that the node in nodeDir has from one swarm, or nil if it has none. The
-// node need not be running, and the caller must only read the result.
+// node need not be running. If it is, the caller must only read the result.
 func Open(nodeDir string, root catalog.Key) *metadata.Store {
 	library := filepath.Join(Find(nodeDir, root), Library)
 	if !exists(library) {
