@@ -262,6 +262,9 @@ It has been replaced, but what these pages found about swarms still holds.
 - [relays](leads/relays.md): Two storms, and the fixes to the network, the limits and privacy.
 - [thefts](leads/thefts.md): Leads on thefts.
 - [last-copies](leads/last-copies.md): Forced deletions and the last fixes, up to 312f05d7.
+- [beside-the-release](leads/beside-the-release.md): The new build beside 82c33128: what held, and leads.
+- [guides](leads/guides.md): Leads on the operator's guides.
+- [page-and-split-models](leads/page-and-split-models.md): The chat page, split and web models, and the vendors' clients: what held, and leads.
 
 ## Bugs
 
@@ -620,6 +623,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [displacement-takes-last-copies-before-spare-ones](bugs/displacement-takes-last-copies-before-spare-ones.md): A withdrawn model lost some slices altogether, while others kept five or six copies.
 - [doctor-misses-old-host](bugs/doctor-misses-old-host.md): `doctor` said nothing of an old `host` that was still running.
 - [donate-beside-a-busy-serve-never-returns](bugs/donate-beside-a-busy-serve-never-returns.md): `donate` beside a busy `serve` never returned.
+- [donor-and-its-chatter-write-one-library](bugs/donor-and-its-chatter-write-one-library.md): A donor and its chatter both wrote the chatter's library.
 - [donor-answered-a-staged-version](bugs/donor-answered-a-staged-version.md): A machine that donates answered a staged version.
 - [donor-hides-old-slice-from-its-former-holder](bugs/donor-hides-old-slice-from-its-former-holder.md): A holder never told a neighbour of a slice that the neighbour had once had itself.
 - [donor-hides-own-models](bugs/donor-hides-own-models.md): Under `donate`, the APIs hid a withdrawn model that the owner had pulled.
@@ -1097,6 +1101,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [quantising-hides-an-overflow](bugs/quantising-hides-an-overflow.md): In a quantised model, an overflow gave a wrong reply with status 200.
 - [quic-guard-closes-honest-connections](bugs/quic-guard-closes-honest-connections.md): The guard on QUIC could close an honest connection that had many requests behind one lost packet.
 - [quit-key-leaves-no-echo](bugs/quit-key-leaves-no-echo.md): The terminal's quit key, pressed during a reply, left it without echo.
+- [quitting-the-browser-loses-the-words-shown](bugs/quitting-the-browser-loses-the-words-shown.md): Quitting the browser during a reply lost all of its words.
 - [quoted-call-fails-the-reply](bugs/quoted-call-fails-the-reply.md): A tool call that was quoted on several lines failed the reply.
 - [quoted-call-in-a-tag-is-made](bugs/quoted-call-in-a-tag-is-made.md): A call that Llama only quoted was made again, if a tag, a bracket or a comma ended its line.
 - [quoted-call-is-made](bugs/quoted-call-is-made.md): A tool call that the model only quoted, with the real token, was made.
@@ -1234,6 +1239,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [rm-after-going-back-deletes-current](bugs/rm-after-going-back-deletes-current.md): `rm --withdrawn` deleted the current version, if an earlier Kestrel had pulled it after a removal.
 - [rm-deletes-exported-model](bugs/rm-deletes-exported-model.md): `rm` of one model deleted the weights of another that `export` had fetched again.
 - [rm-fails-on-full-disk](bugs/rm-fails-on-full-disk.md): On a full disk `rm` freed nothing.
+- [rm-fails-with-an-old-error](bugs/rm-fails-with-an-old-error.md): `rm --withdrawn` failed with the error of a save that was long past.
 - [rm-old-version-deletes-current](bugs/rm-old-version-deletes-current.md): After a new chat template, removing the old version left no version that ran offline.
 - [rm-on-a-slow-link-deletes-current](bugs/rm-on-a-slow-link-deletes-current.md): On a slow link, `rm MODEL@OLD` still deleted the current version's weights.
 - [rm-unprotects-other-swarms-model](bugs/rm-unprotects-other-swarms-model.md): `rm` in one swarm let another user's chat evict the same model of another swarm.

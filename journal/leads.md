@@ -30,15 +30,13 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - With no anchor, `leave` waits for all of its patience before it says so.
 - A seed does not follow a retired version's file that is moved.
 - Each round of shedding looks up the holders of every slice: 70 slices a second at 150,000, and 170 at 15,000 (seen).
-- After a web server has sent wrong bytes, a donor asks for those slices again only after ten minutes, so a lowered cap can lag that long behind a mended server (seen: nothing freed 130 s after). So it does for a `Retry-After` of 600 s.
+- After a web server has sent wrong bytes, a donor asks for those slices of a listed model again only after ten minutes, so a lowered cap can lag that long behind a mended server (seen: nothing freed 130 s after). So it does for a `Retry-After` of 600 s.
 - A damaged file whose manifest is lost is never put to an anchor by its hash, so it waits out the orphan's week. A restarted donor that is leaving does free it.
 - A damaged file of a retired version that is found after a `discard` waits for the hourly sweep.
 - A donor judges anchors by the newest catalogue that it has. If it and all of its trackers are cut off from a revocation, it still takes that donor's proof.
 - One donor fills at 170 slices a second on loopback, whatever their size (seen).
-- Donors offer the room of retired copies that no anchor can prove, so the tracker may plan with room that is not there.
+- Donors offer the room of retired copies that no anchor can prove, so the tracker may plan a slice's first copy with room that is not there.
 - A donor whose download fell to 20 kB/s delayed a small web model's three copies to 68, 124 and 126 s, against 64 s before [first copies had one window](off-the-seed.md) (seen). One donor's share has been capped since, and that was not timed. A seed that chats keep busy should have the same tail.
-- `leave --force` deletes a stopped donor's files without a permit of package `retain`.
-- An audit that is reading a slice just as the donor deletes it should count as failed.
 - A staged model cannot be imported before its release. A mirror deletes no other model's slices for a new version of its own, and only warns.
 - With tight disks, 1,612 slices that have no copy and 30 chats, only 68 got one in ten minutes, of 340 that the seed could send (simulated).
 - All web servers share one lane of each donor's first copies, so a slow one may hold up another's model.
@@ -53,7 +51,7 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - In storms 280132 and 280134, one right `run` on llama.cpp, through a cache smaller than its model, took 23 and 15 s where 1 to 5 s is usual (seen). The cores had almost no idle time.
 - A tracker cannot see a double of an import, so none makes way for a repair.
 - Orders and mirrors of a web model always count as having a source. A trial, or another tracker's order, is not raised to a repair.
-- With the seed stopped, its file counts as an importing donor's copy. Off Linux, files have no marks, and proofs read through the cache.
+- Off Linux, files have no marks, and proofs read through the cache.
 
 ## The scheduler
 
@@ -86,14 +84,13 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - `service install` refuses weights that the user can read only through a group or an ACL, and checks nothing while a linked drive is unmounted. A confined service should not see a `--config` file that has been replaced.
 - Guests can still be shut out by a model that became whole with no mark of theirs, as when a fill ends after an upgrade.
 - A donor that is moved while its drive is full keeps its old path in `.donated`, and an earlier build's `leave` leaves that mark behind (both seen).
-- A refused `import --copy` of a file with another header still fetches the published header, which can evict that many bytes.
 - A chatter's first start syncs 16 times, one after another, before its first chunk. On a busy disk that took 10 s (seen). The spare files could be saved in the background.
 - Saved contexts are deleted only when a real model loads, so `--private` with no such chat leaves them.
 - A snapshot that the system does not show can still cost a cache 256 MB an hour.
 - A private machine's `pull` shows its sources what was missing.
 - After a plain `import`, a cache that is over its cap should evict dense weights that another model shares before that model's experts.
 - A failed sync ended three of four chats on llama.cpp, with an explicit error (seen).
-- llama.cpp's own read of an imported file, `import` itself, and the sync before a donor's proof have no time limit.
+- The writes of `export`, two looks that `import --copy` takes at a file, and the sync before a donor's proof have no time limit.
 - In a cache too small for two groups of slices, a chat that needs a download waits for another chat's. On a GPU, a download keeps the model's turn.
 
 ## Versions and conversations
@@ -114,7 +111,6 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - A template that has a known family's signature is never searched for other tags, so a further family that borrows a signature should show its own markup as content.
 - A pattern with `(?m)` is refused (seen). Under a class such as `\p{L}`, a model can write `ü`, but should be unable to write it as an escape.
 - go-openai gives up after 300 lines that have no data, which should take 25 minutes of waiting for a first token.
-- With reasoning turned off, an answer that begins with `<think></think>` loses those tags (seen).
 - The dummy `context` of Ollama's `generate` is -1, which a client that reads unsigned numbers should fail to decode.
 - Nobody has measured how often a trained model quotes a call with the real token, or means one that it spells. Others' reports show the first.
 - A model may copy the "NAME: " that is put before an earlier reply which has a `name`.
@@ -123,23 +119,21 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - Llama's whole-answer `{"type": "function", "name": ...}`, a list of calls (even after `<|python_tag|>`) and a call with a trailing `;` fail the reply (seen). Nobody has measured how often Llama writes them.
 - A call in plain text fails if words follow it, even words after a stop string.
 - An earlier turn that has words and a call shows a model with plain-text calls a form that fails if it is copied.
-- A closing `</answer>` with words after it stays in the content, even if it is a token (seen in plain text).
+- A closing `</answer>` with words after it stays in the content, unless it is a token (seen).
 - A spelled `<think>` with a real `</think>` leaves the reasoning in the content (seen; the reference says so).
 - With a GPU or Apple's Accelerate, and for DeepSeek V4, a prompt's batches are still large, and computed one after another.
 - A chat cannot reuse a system prompt from another chat that is still running.
 - Gemma 4's and Mistral's markup was tested on their real templates, but with no trained model. Mistral Small 3.2's `[CALL_ID]` is not read.
-- Gemma 4's template takes time with the square of the messages: 2 to 3 s for 500 calls, during which the model's other chats wait (seen). Near 1,200 calls it would pass the limit of 10 s.
+- Gemma 4's template takes time with the square of the messages: 2 to 3 s for 500 calls (seen). A few thousand would pass the limit of 10 s.
 - The newest node-llama-cpp, 3.22.3, has no `qwen4moe`.
 - While a model unloads to make room for another, `ps` and new chats wait, for up to 5 s.
 - In one run of `TestRealClients`, llama.cpp's process stalled as it loaded, and could not be killed for 30 s; one chat failed, and the others went on (seen). Programs of far higher priority filled some of the machine's cores, so a thread may have starved on one. 24 more runs passed.
 - The memory of one grammar step in llama.cpp has no bound, though one of 25 s added only 17 MB (seen).
 - A limit that cuts a quotation whose opening is doubtful still makes a call that has a line of its own.
-- A template that only asks `pad_token is defined` is refused. A plain word that a template puts between `<|` and `|>` can still become a token.
-- With 16 abandoned grammar steps on a busy model, schemas are refused. `donate` waits in silence, and with no limit, while chats overlap.
+- With 16 abandoned grammar steps of several different slow schemas, on a model that is never idle, schemas are refused.
 
 ## The network
 
-- A pull claims no starvation while its node's chat waits, even for a slice that nobody has. It should then fail behind a busy holder.
 - A starving chat claims about 2,000 s at most before it gives up, so chats that are over 34 minutes late should still starve a newcomer.
 - On a downlink that switches between 100 kbit/s for 9 s and 40 Mbit/s for 1.5 s, a chat got only 8 MB in 100 s, but did not fail (seen). Starting slowly after a jam may be the reason.
 - With `GOMEMLIMIT=24MiB` and slices of 20 MB, three honest chats took 47 s and not 3 s, since the guard on memory broke their connections (seen). At the default limit, slices of 700 MB broke none.
@@ -149,7 +143,7 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - `HF_PROFILE` is not read, and a token from a browser login is not renewed.
 - `share` waits out the hub's limit silently while it looks a name up (`publish` says so).
 - A tracker that lacks many manifests asks for one every 500 ms. With 49 missing, the first chat took 19 s (seen).
-- Behind `HTTP_PROXY`, a plain HTTP origin is asked for by IP address. A proxy that takes the host from the request line, as HTTP says it must, then misses a name-based site, and the error is a 404 that does not name the proxy (seen with a stand-in).
+- Behind `HTTP_PROXY`, a plain HTTP origin is asked for by IP address. A proxy that takes the host from the request line, as HTTP says it must, then misses a name-based site (seen with a stand-in).
 - Outbidding has been measured only on a fifth of `launch-night`. Run the whole with `schedule.OutbidS=1000` too, and remove the rule if that wins ([going-rate](going-rate.md)).
 - Placement and the simulation judge whether two nodes can meet by IPv4 alone.
 - [A LAN with public IPv4 addresses is not searched](lan-members.md), and a node that has reached `monthly-cap` stops its LAN traffic too.
@@ -163,7 +157,6 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - On cores too slow for QUIC to reach 500 Mbit/s, a long path gets no lanes (seen).
 - With 150,000 peers on six trackers that had no CPU to spare, [restarting one failed thousands of lookups](bugs/9.11-overloaded-tracker.md) (seen). That has not been run again.
 - A member with most of a tracker's sessions can lengthen every lease tenfold by skipping packet numbers. Counts of copies do not depend on leases.
-- While no tracker answers, a chatter that has `no-lan` gives no manifest to a machine that names it with `config peer` (seen).
 - On Linux, each request that changes something reads all of `/proc/net/tcp` to find its owner. With 166,000 sockets on the machine that took 0.8 s (seen).
 - In storm 270411, `kestrel_trackers` [did not read 0](outside-check-5.md#a-banned-chatter-that-seemed-to-keep-a-tracker) for 15 s after both trackers had refused a banned chatter (seen).
 - A mirror behind a symmetric NAT uses no relay.
@@ -189,8 +182,6 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - A listed tracker that trickles its catalogue holds up each of the operator's commands for three minutes, `trackers --remove` too.
 - A full tracker treats an operator's visit like any chatter's. It displaces a peer, or is refused and then passes for silence before signing.
 - `kestrel peers NETWORK` lists at most 1,024 peers, and does not say so.
-- A folder that is older than a split may be unable to join its sides or keep one. The operator should be able to name a side.
-- After a snapshot is rolled back, `catch-up` should undo a donor's revocation that repeats the swarm's catalogue byte for byte. `enrol --remove NAME` acts on the old key of a renewed name.
 - A thief who strips a move from a catalogue's ancestors should be able to stop the operator's commands until another `rotate-key --stolen`.
 - A node of 82c33128 judges stolen keys by their epoch alone.
 

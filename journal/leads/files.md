@@ -27,5 +27,5 @@ Tried at 56c39c9c, once each unless a number is given. The finds were repeated a
 ## Not tried
 
 - Redirects and odd paths aimed at a mirror at home were only read; nothing was found.
-- `publish` counts a web server on its own LAN against `monthly-cap`, and has its own `max-download` beside a running node's.
+- `publish` counts a web server on its own LAN against `monthly-cap`.
 - Real ZFS, APFS, NFS or Windows, and the ration of dials among many housemates.

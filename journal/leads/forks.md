@@ -9,10 +9,8 @@
 ## From reading only
 
 - A swarm's only tracker that is cut off from its seed, together with one donor, goes on confirming while the seed passes changes on as a stand-in.
-- A server does not heed a rival's `enrol --remove`, or its removal of a seed.
 - A seed uploads a replaced version whose name a rival has withdrawn.
 - A disk image whose service starts `host` by itself counts as not moved, so `trackers --add` keeps the seed's key.
-- In a split swarm, `--keep swarm` keeps the highest version, which a move's fork always has.
 - In a swarm of 9144a3cb, `invite --revoke` refuses even for a leaked enrolled invite, or the public invite's own text, and says that it would do nothing.
 
 ## What held

@@ -2,9 +2,7 @@
 
 ## By reading only
 
-- A template that only asks `pad_token is defined`, or gives `unk_token` a default, is now refused. None of the real templates tried was affected.
 - `kestrel donate` beside `serve` prints nothing while it waits, and admits new chats meanwhile, so overlapping chats can keep it waiting for ever.
-- `hasMethod` lacks a list's `copy`, and a text's `format_map`, `isidentifier`, `isprintable` and `maketrans`.
 
 ## Seen, with no script
 

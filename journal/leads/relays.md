@@ -27,7 +27,5 @@ The only alarm of 613 was a 503 at the end (F11). The load does not publish agai
 ## Leads
 
 - A private chatter still says "the rest is downloaded while your connection is idle", although it now makes no fill. `mayFill` in cmd/kestrel/forecast.go ignores privacy.
-- A pull fails after 69 s at a server that repeats `Retry-After: 5` for 150 s, but waits if it repeats `Retry-After: 9`.
 - With no tracker or seed, a private chatter cannot reach the only holder if that is behind its own router with no forwarded port (2 of 2, and at b264c072). stand-ins.md states the cause.
-- The journal says that each process still takes the whole `max-download`. H1 has no such exception. It was not tried.
 - Not tried: the changes to `publish URL`, wide searches among stand-ins, and the privacy of a trimmed cache or an upgraded move.

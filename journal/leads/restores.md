@@ -10,7 +10,6 @@
 ## From reading only
 
 - `enrol NAME` after a restore makes a second invite if the first one's name was lost. `enrol --remove NAME` then succeeds, and the donor goes on counting.
-- `rotate-key --stolen` ignores a `catalog.spare` that is ahead, and writes over it.
 - `catch-up` in two folders at once makes two joins, which have no single common ancestor.
 
 ## What held

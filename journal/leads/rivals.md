@@ -3,7 +3,7 @@
 ## From reading only
 
 - A donor that 82c33128 revoked after a theft had been declared is only in `Revoked`, so it should stay in after the upgrade.
-- `Denies` admits a seed that the node's own catalogue lists, so a restored server admits one that a rival has removed and banned.
+- `Denies` admits a seed that the node's own catalogue lists, so a restored server's seed admits one that a rival has removed and banned.
 - In a closed swarm, a restored server refuses invites that only the rival lists, until `catch-up`.
 - A tracker that was down for the version at a fork, or was added or upgraded since, lacks that catalogue, and heeds a ban that was lifted.
 - After `--stolen-folder`, if both sides enrol a donor again and one revokes it, `invite --list` may show it as good while it is refused.
