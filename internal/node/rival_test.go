@@ -109,3 +109,19 @@ func TestATrackerCountsNoDonorThatARivalHasUnenrolled(t *testing.T) {
 	r.check(err)
 	r.Await("the donor to count once the rival is dismissed", counted)
 }
+
+func TestACommandHearsOfEveryRival(t *testing.T) {
+	r := newReplacement(t)
+	r.check(r.Seed.Close())
+	for i := range byte(8) {
+		rival := r.copyOfFolder()
+		r.check(rival.Ban([]wire.PeerID{{i + 1}}, nil))
+		r.offer(r.Tracker, rival)
+	}
+	invite, err := r.Operator.Invite()
+	signer, signerErr := r.Operator.Signer()
+	r.check(errors.Join(err, signerErr))
+	if heard, err := node.AskCatalogs(t.Context(), invite, signer); len(heard.Envelopes) != 8 || len(heard.Admitted) != 1 {
+		t.Errorf("it hears %d catalogues, and %d trackers count as answering: %v", len(heard.Envelopes), len(heard.Admitted), err)
+	}
+}

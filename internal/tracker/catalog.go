@@ -79,11 +79,19 @@ func (s *session) queueState() {
 	s.out.add(s.tracker.state)
 }
 
-// sendRivals passes each catalogue that conflicts with the tracker's on to the operator's seeds and commands, once.
+// sendRivals passes every side of a fork on to the operator's seeds and commands, once. That includes the tracker's own, since the
+// peer's may be a rival with a higher version, and the only one that lists the peer.
 func (s *session) sendRivals() {
-	rivals := s.tracker.cfg.Metadata.Rivals()
-	if len(rivals) > 0 && !s.tracker.cfg.Metadata.Catalog().IsOperator(s.conn.Remote()) {
-		return
+	known := s.tracker.cfg.Metadata
+	rivals := known.Rivals()
+	if len(rivals) > 0 {
+		listsPeer := func(c catalog.Catalog) bool { return c.IsOperator(s.conn.Remote()) }
+		if !listsPeer(known.Catalog()) && !slices.ContainsFunc(known.RivalsInForce(), listsPeer) {
+			return
+		}
+		if s.peer != nil && s.peer.Role != wire.Chatter { // A command visits as a chatter with no catalogue, and has been sent this one.
+			rivals = append(rivals, known.Envelope())
+		}
 	}
 	for _, rival := range rivals {
 		if !slices.ContainsFunc(s.rivals, func(sent []byte) bool { return bytes.Equal(sent, rival) }) {

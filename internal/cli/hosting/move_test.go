@@ -393,3 +393,18 @@ func TestASeedWhoseKeyTheSwarmHasBannedHearsThatItsFolderIsBehind(t *testing.T) 
 	defer seed.Close()
 	restored.await("the seed to say that its folder is behind", func() bool { return errors.Is(seed.CheckOperator(), publish.ErrBehind) })
 }
+
+func TestASeedWhoseOwnCatalogueIsTheRivalIsSentTheTrackers(t *testing.T) {
+	swarm := newServer(t)
+	moved := swarm.copied()
+	swarm.check(swarm.folder.Ban([]wire.PeerID{{7}}, nil))
+	moved.readdress()
+	swarm.startTracker(atName, swarm.folder)
+	cfg := node.Config{DataDir: moved.dir.Node(wire.Seed), OperatorDir: moved.dir.Operator(), Listen: elsewhere}
+	seed, err := StartSeed(t.Context(), moved.dir, cfg, "")
+	moved.check(err)
+	defer seed.Close()
+	moved.await("the seed to heed the swarm's catalogue", func() bool {
+		return len(seed.Metadata().RivalsInForce()) == 1 && errors.Is(seed.CheckOperator(), publish.ErrBehind)
+	})
+}

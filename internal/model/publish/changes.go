@@ -60,6 +60,9 @@ func facts(c catalog.Catalog) (lines []string) {
 	for _, key := range c.Enrolled {
 		say("enrolment of invite %v", key)
 	}
+	for _, key := range c.RevokedDonors {
+		say("revocation of %v", key)
+	}
 	if c.TrustsEveryone {
 		say("trust in every donor")
 	}

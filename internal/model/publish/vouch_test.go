@@ -194,3 +194,12 @@ func TestRevokingANameThatMayHaveBeenUsedAgainFails(t *testing.T) {
 	}
 	check(t, f.Revoke(renewed.String()), f.Revoke("alice"), f.Unenrol(renewed.String()), f.Unenrol("alice"))
 }
+
+func TestADryRunShowsTheRevocationOfADonorThatWasNeverEnrolled(t *testing.T) {
+	f := newPublicFolder(t)
+	thief, donor := backUp(t, f), wire.PeerID{7}
+	check(t, thief.Vouch(donor), thief.Revoke(vouchName(donor)), thief.Unenrol(vouchName(donor)))
+	if shown := must(hearing(f, thief).CatchUp(Unchosen, true)).Folder; len(shown) != 1 || !strings.Contains(shown[0], vouchName(donor)) {
+		t.Errorf("it shows %q", shown)
+	}
+}

@@ -32,7 +32,7 @@ func Peers(ctx context.Context, host *network.Host, trackers []wire.Peer, within
 // They have not been verified. It also returns the tracker's state, which says how far they can be relied on.
 // The error is a *wire.Denied if the tracker does not admit the host.
 func Catalogs(ctx context.Context, host *network.Host, tracker wire.Peer, dialTimeout time.Duration) (envelopes [][]byte, _ wire.State, _ error) {
-	const maxCatalogs = 4
+	const maxCatalogs = 9 // A tracker has its own catalogue, and up to eight rivals.
 	hello := &wire.Hello{Self: wire.Peer{ID: host.Self().ID, Role: wire.Chatter}}
 	state, err := visitWith[*wire.State](ctx, host, tracker, dialTimeout, func(m wire.Message) bool {
 		c, ok := m.(*wire.Catalog)
