@@ -347,7 +347,10 @@ func TestACollectedReplyThatCannotBeSavedStaysInItsConversation(t *testing.T) {
 
 func TestAnUnfinishedReplyIsSavedAsItComes(t *testing.T) {
 	t.Parallel()
-	page := pageWith(t, &scripted{goOn: make(chan struct{})})
+	chatter := &scripted{goOn: make(chan struct{})}
+	page := pageWith(t, chatter)
 	page.say("wait")
 	page.awaitSaved("chat 1 began")
+	chatter.goOn <- struct{}{}
+	page.awaitSaved("chat 1 began and ended")
 }
