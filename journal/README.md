@@ -284,7 +284,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [old-witnesses-stall-a-repair](bugs/old-witnesses-stall-a-repair.md): During an upgrade, with the seed dead, an upgraded donor's spare copies do not make way for a repair.
 - [refused-change-from-a-spare-stops-a-model](bugs/refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model until `catch-up`.
 - [refused-change-stops-a-model-at-the-second-tracker](bugs/refused-change-stops-a-model-at-the-second-tracker.md): A change that the swarm has refused stops a model at the second tracker.
-- [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle donor and busy holders, or a tracker that lies.
+- [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle or slow donor, or a tracker that lies.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
 - [wiped-chatter-changes-a-conversations-version](bugs/wiped-chatter-changes-a-conversations-version.md): After a chatter loses its disk, an API conversation goes on with another version.
 
@@ -567,6 +567,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [cleared-setting-skips-defaults](bugs/cleared-setting-skips-defaults.md): Clearing a saved limit left the packaged service with none until its restart.
 - [closing-answer-token-stays-in-the-content](bugs/closing-answer-token-stays-in-the-content.md): The token `</answer>` stayed in the content if words followed it.
 - [closing-tag-in-a-code-block-ends-the-answer](bugs/closing-tag-in-a-code-block-ends-the-answer.md): A closing tag within an enclosed answer was taken for the answer's end.
+- [commands-hear-only-four-rivals](bugs/commands-hear-only-four-rivals.md): The operator's commands heard of only four rivals.
 - [commands-ignore-offline](bugs/commands-ignore-offline.md): `status`, `doctor` and the operator's commands sent packets while traffic was stopped.
 - [commands-ignore-pause](bugs/commands-ignore-pause.md): The operator's commands used the network during a pause.
 - [common-exchange-changes-version](bugs/common-exchange-changes-version.md): A trimmed conversation moved to other weights if it began or ended with a common exchange.
@@ -644,6 +645,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [drive-lost-mid-fetch-ends-drive-check](bugs/drive-lost-mid-fetch-ends-drive-check.md): A few slices in the bare mount point made a donor stop looking for its drive.
 - [drive-mounted-after-the-start-is-never-noted](bugs/drive-mounted-after-the-start-is-never-noted.md): A drive that was mounted after its donor had started was never missed.
 - [dropped-call-changes-version](bugs/dropped-call-changes-version.md): With `parallel_tool_calls: false`, an unchanged conversation moved to other weights.
+- [dry-run-hides-a-revoked-donor](bugs/dry-run-hides-a-revoked-donor.md): `catch-up --dry-run` did not show that a donor had been revoked.
 - [each-command-deletes-more-under-a-hidden-snapshot](bugs/each-command-deletes-more-under-a-hidden-snapshot.md): Under a snapshot that cannot be seen, each command deleted another 256 MB.
 - [earlier-build-keeps-a-thiefs-model-unreported](bugs/earlier-build-keeps-a-thiefs-model-unreported.md): A chatter of 82c33128 kept a thief's model, and the server reported nothing.
 - [earlier-builds-serve-a-revoked-donor](bugs/earlier-builds-serve-a-revoked-donor.md): Nodes of an earlier build went on serving a donor that was revoked by its id.
@@ -948,6 +950,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [moved-folder-announces-a-version-whose-file-is-away](bugs/moved-folder-announces-a-version-whose-file-is-away.md): After a `chown` of the server's folder, a replacement went out without its file.
 - [moved-folder-never-retires-a-key](bugs/moved-folder-never-retires-a-key.md): In an operator's folder that was upgraded or moved, a key that was replaced before any tracker had caught up could still stop all signing.
 - [moved-private-weights-are-offered](bugs/moved-private-weights-are-offered.md): An unfinished `export --move` ended privacy.
+- [moved-seed-serves-a-revoked-invite](bugs/moved-seed-serves-a-revoked-invite.md): A moved server's seed served a revoked invite.
 - [moved-server-keeps-old-seed-address](bugs/moved-server-keeps-old-seed-address.md): After the server's tracker was given a new address, invites still had the seed's old one.
 - [moved-tracker-leaves-volunteers-at-the-old-server](bugs/moved-tracker-leaves-volunteers-at-the-old-server.md): Volunteers stayed with the old server after its tracker had moved, and got replaced models as confirmed.
 - [moved-tracker-takes-seeds-address](bugs/moved-tracker-takes-seeds-address.md): Moving only the tracker signed in a false address for the seed.

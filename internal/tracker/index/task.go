@@ -269,9 +269,6 @@ func (x *Index) owedBytes() map[*Peer]int64 {
 	return owed
 }
 
-// CouldSendMore reports whether p serves slices, and its uplink is not full.
-func (p *Peer) CouldSendMore() bool { return p.serves() && p.Load < fullLoad }
-
 // sendingTime returns how long a repair of s may have to wait for its holders, which is no time at all unless every one has a full
 // uplink. A second order would then only draw on the same uplinks. The quickest holder decides, so that a liar cannot prolong it.
 func (x *Index) sendingTime(s *Slice, owedBytes map[*Peer]int64) time.Duration {

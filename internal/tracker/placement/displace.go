@@ -9,8 +9,7 @@ import (
 )
 
 // A withdrawn or replaced model gets no new copies, so its room goes only to a promised copy that has nowhere else to go.
-// Such a copy waits for a donor that has free room and is only busy, though a repair does so only briefly.
-// The donors themselves keep that model's last copies.
+// Such a copy waits for a donor that has free room and is only busy. The donors themselves keep that model's last copies.
 
 // freeRoomPatience is how long a new slice waits for a donor that has free room, and yet finishes no order.
 const freeRoomPatience = 10 * time.Minute
@@ -45,27 +44,6 @@ func (r *round) worthAwaiting(p *index.Peer, s *index.Slice) bool {
 	late := slices.ContainsFunc(p.Tasks(), func(t *index.Task) bool { return t.Overdue && (isNew || t.Class == wire.ClassRepair) })
 	troubled := late || r.now.Sub(p.FailedAt()) < restAfterFailure
 	return !troubled || (isNew && p.OwingFor(r.now) < freeRoomPatience)
-}
-
-// queuePatience is how long repairs queue for the donors that have free room, before they may take a retired model's too.
-const queuePatience = 10 * time.Second
-
-// noteQueue keeps Planner.queuedSince up to date, once a round has given its orders.
-func (r *round) noteQueue() {
-	switch {
-	case !r.backlog || r.unorderedBytes <= 0:
-		r.queuedSince = time.Time{}
-	case r.queuedSince.IsZero():
-		r.queuedSince = r.now
-	}
-}
-
-// hasQueuedTooLong reports whether s should stop waiting for the busy donors that have free room. That gains nothing unless its
-// holders could send more.
-func (r *round) hasQueuedTooLong(s *index.Slice) bool {
-	retiredRoomIsOpen := r.takers.anyObsolete && !r.sparesRetired && !r.crowding
-	longQueue := !r.queuedSince.IsZero() && r.now.Sub(r.queuedSince) >= queuePatience
-	return retiredRoomIsOpen && longQueue && r.lostCopy(s) && slices.ContainsFunc(s.Donors(), (*index.Peer).CouldSendMore)
 }
 
 // searchPatience is how long a donor may look for retired slices that it can delete, before surplus copies make way instead.

@@ -82,8 +82,6 @@ type Planner struct {
 	uncountedBudget budget
 	foreign         foreignWaits
 	neglect         neglect
-	// queuedSince is since when repairs have been waiting for a donor to be free. It is zero if none is.
-	queuedSince time.Time
 	// began means that Plan has been called.
 	began bool
 	// assumedSpread lists the models that had copies then, and were not known to be spreading.
@@ -202,7 +200,6 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 	counted.floor = wire.Floor
 	counted.budget = &p.countedBudget
 	counted.orderCopies()
-	counted.noteQueue()
 	counted.orderTrials()
 	p.foreign.surveyed = now
 
@@ -403,9 +400,6 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	if taker == nil && full && r.sparesRetired && !makingRoom && !awaitsEvictions {
 		r.sparesRetired = false
 		taker, full = r.choose(s, task.Class, level)
-	}
-	if taker == nil && !full && r.hasQueuedTooLong(s) {
-		taker, _ = r.chooseAmong(s, task.Class, level, vacancy{inReserve: true, displaces: true})
 	}
 	if taker == nil && !full {
 		r.backlog = r.backlog || task.Class == wire.ClassRepair
