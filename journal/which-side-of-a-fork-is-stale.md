@@ -35,7 +35,7 @@ If the stale change never left its folder, nobody would have to judge it. Two pr
 
 In the other two scripts, the stale seed starts while no tracker is up. To mend those, a seed would have to withhold every replacement for as long as the trackers are down. An up-to-date spare would then hand out the old version in the very outage for which it is kept.
 
-The twin is a race today. In four of seven runs the seed took the swarm's catalogue before it had read its own folder. No tracker then heard of the replacement, and newcomers got the old version, marked as unconfirmed, while `/healthz` asked for `catch-up`.
+The twin also showed [a race](bugs/seed-keeps-its-folders-side-of-a-fork-to-itself.md) that gave the old version with no prototype at all.
 
 ## What it costs
 

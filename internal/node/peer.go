@@ -71,8 +71,8 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 	})
 	p.trackerClient.SetLoad(p.exchange.Load)
 	p.trackerClient.SetActivity(p.exchange.Activity)
-	p.run("tracker client", p.trackerClient.Run)
-	if p.role != wire.Seed {
+	if p.role != wire.Seed { // A seed runs its tracker client by itself.
+		p.run("tracker client", p.trackerClient.Run)
 		p.run("stand-in client", p.trackers.Run)
 	}
 	if p.role != wire.Chatter {

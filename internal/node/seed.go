@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -57,13 +58,31 @@ func StartSeed(ctx context.Context, cfg Config) (*Seed, error) {
 		s := &Seed{Peer: startPeer(n, files, nil), operator: operator, files: files, ownersPause: cfg.Paused}
 		s.webWatch = webseed.NewWatch(s.web, s.webOrigins, n.log)
 		n.tasks.Go(func() { s.webWatch.Run(n.ctx) })
-		n.tasks.Go(func() { operator.Follow(n.ctx, n.log, s.serve) })
+		s.followFolder()
 		n.tasks.Go(s.watchOperator)
 		n.tasks.Go(s.followSwarm)
 		n.tasks.Go(s.heedRestorations)
 		n.tasks.Go(s.tellFormerServers)
 		n.forgetRetired()
 		return s, nil
+	})
+}
+
+// followFolder starts serving the operator's folder, and then the tracker client. A seed that took a tracker's catalogue first would
+// tell nobody of a conflicting one in its folder, whatever that has banned or replaced.
+func (s *Seed) followFolder() {
+	const patience = 10 * time.Second // A drive may hang.
+	read, noteRead := context.WithTimeout(s.ctx, patience)
+	s.tasks.Go(func() {
+		defer noteRead()
+		s.operator.Follow(s.ctx, s.log, func(snapshot publish.Snapshot) error {
+			defer noteRead()
+			return s.serve(snapshot)
+		})
+	})
+	s.run("tracker client", func(ctx context.Context) error {
+		<-read.Done()
+		return s.trackerClient.Run(ctx)
 	})
 }
 

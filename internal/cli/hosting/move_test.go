@@ -399,7 +399,7 @@ func TestASeedWhoseOwnCatalogueIsTheRivalIsSentTheTrackers(t *testing.T) {
 	moved := swarm.copied()
 	swarm.check(swarm.folder.Ban([]wire.PeerID{{7}}, nil))
 	moved.readdress()
-	swarm.startTracker(atName, swarm.folder)
+	tracker := swarm.startTracker(atName, swarm.folder)
 	cfg := node.Config{DataDir: moved.dir.Node(wire.Seed), OperatorDir: moved.dir.Operator(), Listen: elsewhere}
 	seed, err := StartSeed(t.Context(), moved.dir, cfg, "")
 	moved.check(err)
@@ -407,4 +407,5 @@ func TestASeedWhoseOwnCatalogueIsTheRivalIsSentTheTrackers(t *testing.T) {
 	moved.await("the seed to heed the swarm's catalogue", func() bool {
 		return len(seed.Metadata().RivalsInForce()) == 1 && errors.Is(seed.CheckOperator(), publish.ErrBehind)
 	})
+	moved.await("the tracker to hear of the folder's", func() bool { return tracker.Metadata().Rival() != nil })
 }
