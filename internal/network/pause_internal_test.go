@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"io"
 	"net"
 	"net/netip"
 	"testing"
@@ -122,4 +123,25 @@ func TestAPauseEndsTheDialsInProgress(t *testing.T) {
 
 func addrOf(socket net.PacketConn) netip.AddrPort {
 	return socket.LocalAddr().(*net.UDPAddr).AddrPort()
+}
+
+// After an ordinary close, the system would go on repeating whatever a silent peer had not acknowledged.
+func TestAPauseResetsEveryTCPConnection(t *testing.T) {
+	t.Parallel()
+	h, caller := echoHost(t, Config{}), echoHost(t, Config{})
+	inHandshake, err := net.Dial("tcp", h.sockets.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer inHandshake.Close()
+	secured, err := caller.sockets.DialTCP(t.Context(), h.id, h.sockets.Addr())
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.SetPaused(true)
+	for name, c := range map[string]net.Conn{"in its handshake": inHandshake, "secured": secured.TCP()} {
+		if _, err := io.Copy(io.Discard, c); err == nil {
+			t.Errorf("a connection that was %s was closed, and not reset", name)
+		}
+	}
 }

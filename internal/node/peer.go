@@ -137,6 +137,7 @@ func (p *Peer) Traffic() (sentBytes, receivedBytes int64) { return p.exchange.Wi
 func (p *Peer) SetPaused(reason string) {
 	was := *p.paused.Swap(&reason)
 	p.host.SetPaused(reason != "")
+	p.web.DisconnectIfHalted()
 	if was != "" && reason == "" {
 		p.trackerClient.Reconnect()
 	}

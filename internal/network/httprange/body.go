@@ -58,7 +58,7 @@ func (b *body) Read(p []byte) (int, error) {
 	case errors.Is(err, io.EOF):
 		err = io.ErrUnexpectedEOF
 	default:
-		err = cmp.Or(context.Cause(b.ctx), err)
+		err = cmp.Or(context.Cause(b.ctx), b.file.client.cfg.Halted(), err)
 	}
 	b.failed(err)
 	return n, err

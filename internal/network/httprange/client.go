@@ -74,6 +74,9 @@ type Client struct {
 	// files has each File by its address, and servers has the slots of each host that those addresses name.
 	files   map[string]*File
 	servers map[string]*slots
+	// online is the context of the present dials and connections, and disconnect cancels it.
+	online     context.Context
+	disconnect context.CancelFunc
 }
 
 // NewClient returns a Client that has no connections yet.
@@ -83,6 +86,7 @@ func NewClient(cfg Config) *Client {
 		cfg.Halted = func() error { return nil }
 	}
 	c := &Client{cfg: cfg, overhead: new(overhead), files: map[string]*File{}, servers: map[string]*slots{}}
+	c.online, c.disconnect = context.WithCancel(context.Background())
 	var transport http.RoundTripper
 	if cfg.Permit == nil {
 		transport = c.newTransport(new(net.Dialer), http.ProxyFromEnvironment)
@@ -113,7 +117,7 @@ func (c *Client) newTransport(dialer *net.Dialer, proxy func(*http.Request) (*ur
 	dialer.Timeout = c.cfg.Silence * 3 / 4
 	transport := &http.Transport{
 		Proxy:                  proxy,
-		DialContext:            c.overhead.dialWith(dialer),
+		DialContext:            c.dialWith(dialer),
 		Protocols:              new(http.Protocols),
 		DisableCompression:     true,
 		MaxIdleConnsPerHost:    MaxRequests,
@@ -174,7 +178,7 @@ func (c *Client) sendWith(ctx context.Context, method string, u *url.URL, byteRa
 	}
 	resp, err := c.roundTrip(req)
 	if err != nil && !errors.Is(err, ErrForbidden) {
-		err = cmp.Or(context.Cause(ctx), err)
+		err = cmp.Or(context.Cause(ctx), c.cfg.Halted(), err)
 	}
 	return resp, err
 }

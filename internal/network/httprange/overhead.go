@@ -1,7 +1,6 @@
 package httprange
 
 import (
-	"context"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -31,22 +30,12 @@ func (c *Client) TakeOverhead() (sentBytes, receivedBytes int64) {
 // Waste counts as overhead some bytes of a range that the caller has read, but has had to throw away.
 func (f *File) Waste(bytes int) { f.client.overhead.receivedBytes.Add(int64(bytes)) }
 
-func (o *overhead) dialWith(dialer *net.Dialer) func(ctx context.Context, network, address string) (net.Conn, error) {
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dialer.DialContext(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		o.sentBytes.Add(tcpHandshakeBytes)
-		o.receivedBytes.Add(tcpHandshakeBytes)
-		return &countedConn{Conn: conn, counts: o}, nil
-	}
-}
-
 type countedConn struct {
 	net.Conn
 	counts  *overhead
 	closing sync.Once
+	// cancelReset stops waiting for a halt at which to reset the connection.
+	cancelReset func() bool
 }
 
 func (c *countedConn) Read(p []byte) (int, error) {
@@ -64,5 +53,6 @@ func (c *countedConn) Write(p []byte) (int, error) {
 // Close also counts what has arrived and will never be read, as when a server sends a whole file in place of a range.
 func (c *countedConn) Close() error {
 	c.closing.Do(func() { c.counts.receivedBytes.Add(unreadBytes(c.Conn)) })
+	c.cancelReset()
 	return c.Conn.Close()
 }

@@ -104,8 +104,8 @@ type Sockets struct {
 
 	mu      sync.Mutex
 	streams map[*Stream]struct{}
-	// dials holds the function that cancels each dial in progress.
-	dials map[*context.CancelFunc]struct{}
+	// atPause holds the functions that cancel each dial in progress, and reset each TCP connection.
+	atPause map[*func()]struct{}
 }
 
 // Listen opens the sockets. No connection is accepted until Accept is called.
@@ -117,7 +117,7 @@ func Listen(cfg Config) (*Sockets, error) {
 		return nil, fmt.Errorf("cannot listen on %q: %w", addr, err)
 	}
 	s := &Sockets{admission: cfg.Admission, quicConfig: quicConfig(cfg.Windows), streams: make(map[*Stream]struct{})}
-	s.dials = make(map[*context.CancelFunc]struct{})
+	s.atPause = make(map[*func()]struct{})
 	s.acceptors = quicAcceptors(cfg.Server)
 	s.tracker = cfg.Tracker
 	s.meter.paused = cfg.Admission.Paused
@@ -198,20 +198,31 @@ func (s *Sockets) Streams() []*Stream {
 	return slices.Collect(maps.Keys(s.streams))
 }
 
+// onPause has a pause call end, until forget is called. If the node is paused already, it calls end at once.
+func (s *Sockets) onPause(end func()) (forget func()) {
+	s.mu.Lock()
+	s.atPause[&end] = struct{}{}
+	s.mu.Unlock()
+	if s.admission.Paused() {
+		end()
+	}
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.atPause, &end)
+	}
+}
+
 // beginDial returns a context for a dial, which a pause cancels, and a function to call when the dial has ended.
 func (s *Sockets) beginDial(ctx context.Context) (_ context.Context, end func(), _ error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if s.admission.Paused() {
 		return nil, nil, net.ErrClosed
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	s.dials[&cancel] = struct{}{}
+	forget := s.onPause(cancel)
 	return ctx, func() {
 		cancel()
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.dials, &cancel)
+		forget()
 	}, nil
 }
 
@@ -219,10 +230,11 @@ func (s *Sockets) beginDial(ctx context.Context) (_ context.Context, end func(),
 // The Admission must already say that the node is paused.
 func (s *Sockets) Disconnect() {
 	s.mu.Lock()
-	for cancel := range s.dials {
-		(*cancel)()
-	}
+	ends := slices.Collect(maps.Keys(s.atPause))
 	s.mu.Unlock()
+	for _, end := range ends {
+		(*end)()
+	}
 	for _, p := range s.Streams() {
 		p.abort()
 	}

@@ -91,6 +91,14 @@ func (s *Sockets) tcpStream(c *net.TCPConn, meter *connMeter, closed func()) *St
 	limitUnsent(c)
 	tolerateLoss(c)
 	from := addrPortOf(c.RemoteAddr())
+	hangUp := func() {
+		// After an ordinary close, the system goes on sending whatever the peer has not acknowledged.
+		if s.admission.Paused() {
+			_ = c.SetLinger(0) // That fails only if the connection is closed already.
+		}
+		_ = c.Close()
+	}
+	forget := s.onPause(hangUp)
 	return &Stream{
 		Conn:   meteredConn{rawTCP(c), meter, from.Addr()},
 		admit:  meter.admit,
@@ -99,7 +107,8 @@ func (s *Sockets) tcpStream(c *net.TCPConn, meter *connMeter, closed func()) *St
 		from:   func() netip.AddrPort { return from },
 		finish: c.CloseWrite,
 		abort: func() {
-			_ = c.Close()
+			hangUp()
+			forget()
 			closed()
 		},
 	}
