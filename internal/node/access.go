@@ -54,18 +54,17 @@ func (n *Node) heeding(c catalog.Catalog, rivals []catalog.Catalog) (_ catalog.C
 	return c, suspended, unenrolled
 }
 
-// seedsDespite returns the seeds of c, which has the bans of a rival, without those that the rival has removed. A stale spare or a thief
-// must not cut the operator's own folder off, so a seed beside a tracker stays, and so do all if none would be left.
+// seedsDespite returns the seeds of c, which has the bans of a rival, without those that the rival has removed. A stale spare must
+// not cut the operator's own folder off. So a seed beside a tracker stays, and so do all if the rival has a new one, as after a move.
 func seedsDespite(c, rival catalog.Catalog) []wire.PeerID {
-	left := slices.DeleteFunc(slices.Clone(c.Seeds), func(id wire.PeerID) bool {
+	if slices.ContainsFunc(rival.Seeds, func(id wire.PeerID) bool { return !c.IsOperator(id) }) {
+		return c.Seeds
+	}
+	return slices.DeleteFunc(slices.Clone(c.Seeds), func(id wire.PeerID) bool {
 		isBeside := func(t wire.Peer) bool { return len(t.Addrs) > 0 && publish.SeedBeside(t.Addrs[0]) == c.SeedAddrs[id] }
 		removed := slices.Contains(c.BannedPeers, id) && !rival.IsOperator(id)
 		return removed && !slices.ContainsFunc(c.Trackers, isBeside)
 	})
-	if len(left) == 0 {
-		return c.Seeds
-	}
-	return left
 }
 
 // gateOf returns the check that decides, by a catalogue, whether a peer may connect.

@@ -125,3 +125,18 @@ func TestACommandHearsOfEveryRival(t *testing.T) {
 		t.Errorf("it hears %d catalogues, and %d trackers count as answering: %v", len(heard.Envelopes), len(heard.Admitted), err)
 	}
 }
+
+func TestATrackerAdmitsASeedThatARivalsMoveHasReplaced(t *testing.T) {
+	r := newReplacement(t)
+	seed, mallory := catalog.NewSigner(), catalog.NewSigner()
+	r.check(r.Operator.ListSeed(wire.PeerID(seed.Key()), wire.PeerID{}, ""))
+	spare := r.copyOfFolder()
+	r.check(errors.Join(
+		spare.ListSeed(wire.PeerID{7}, wire.PeerID(seed.Key()), ""), spare.Ban([]wire.PeerID{wire.PeerID(mallory.Key())}, nil), r.Operator.TrustEveryone(true)))
+	r.offer(r.Tracker, r.Operator)
+	r.offer(r.Tracker, spare)
+	r.Await("the tracker to heed the rival", func() bool { return r.isRefused(r.Tracker, mallory) })
+	if r.isRefused(r.Tracker, seed) {
+		t.Error("the seed is refused")
+	}
+}

@@ -8,8 +8,8 @@
 
 **Cause.** No ban applies to a seed that the node's own catalogue lists.
 
-**Fix.** A rival's ban applies to a seed that the rival has removed. It spares a seed that is listed beside a tracker, and all of them if none would be left. Otherwise a spare's abandoned move, or a thief, would cut off the seed by which the operator's folder hears from the swarm.
+**Fix.** A rival's ban applies to a seed that the rival has removed. It spares a seed that is listed beside a tracker, and all of them if the rival lists a new one. Otherwise a spare's abandoned move would cut off the server's own seed. At first the second exception was for when no seed would be left, but an outside test showed that a dead seed defeats that.
 
-**Cost.** A stale folder's `seeds --remove` keeps a second seed out until `catch-up`.
+**Cost.** A stale folder's `seeds --remove` keeps a second seed out until `catch-up`. If the swarm has both removed a seed and added one, the removed key is still admitted until then.
 
-**Test.** `TestATrackerRefusesASeedThatARivalHasRemoved`.
+**Test.** `TestATrackerRefusesASeedThatARivalHasRemoved` and `TestATrackerAdmitsASeedThatARivalsMoveHasReplaced`.
