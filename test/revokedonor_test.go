@@ -42,7 +42,9 @@ func TestADonorThatIsRevokedBesideAnEarlierBuildIsBannedToo(t *testing.T) {
 	revoke(beside).succeed()
 	revoke(away).fail("kestrel ban ID")
 	s.tracker.stop()
-	revoke(away).fail("no tracker answers")
+	if revoke(unasked).fail("no tracker answers"); s.catalog().RevokesDonor(unasked.ID) {
+		t.Error("the donor is revoked, so no tracker will give its id")
+	}
 	check(t, os.Rename(record+".away", record))
 	revoke(unasked).succeed()
 	if c := s.catalog(); !slices.Equal(c.BannedPeers, []wire.PeerID{beside.ID, unasked.ID}) || !c.RevokesDonor(away.ID) {

@@ -44,7 +44,7 @@ made. There, --revoke asks you to revoke the public invite first.`,
 	}
 	cmd.Flags().BoolVar(&revoke, "revoke", false, "revoke the invite with this name")
 	cmd.Flags().BoolVar(&list, "list", false, "list the invites' names")
-	cmd.Flags().BoolVar(&leaveOpen, "leave-open", false, "revoke an invite although its users can work out the public one, and come back with that")
+	cmd.Flags().BoolVar(&leaveOpen, "leave-open", false, "revoke an invite although its users may still get in, by working out the public one or through nodes of an earlier version")
 	cmd.MarkFlagsMutuallyExclusive("revoke", "list")
 	env.declareJSON(cmd)
 	return cmd
@@ -92,6 +92,12 @@ func revokeInvite(ctx context.Context, env *environment, name string, leaveOpen 
 			"First give those who use the public invite a new one, from `kestrel invite everyone`, and run `kestrel invite --revoke public`. Or add --leave-open")
 	}
 	stillServed := banForEarlierBuilds(ctx, env, folder, swarm, name)
+	if errors.Is(stillServed, errNoTrackerForID) {
+		if !leaveOpen {
+			return stillServed
+		}
+		stillServed = nil
+	}
 	if err := folder.Revoke(name); err != nil {
 		return err
 	}

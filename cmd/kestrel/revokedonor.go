@@ -11,6 +11,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// errNoTrackerForID stops a revocation before it is signed, because afterwards no tracker would admit the donor and so learn its id.
+var errNoTrackerForID = errors.New("nothing was changed, because no tracker answers. If that key is a donor's id, nodes that run protocol 10 or older need a ban, " +
+	"and only a tracker has the whole id. Start `kestrel host`, wait until the donors have connected, and run this command again. If there are no such nodes, add --leave-open")
+
 // banForEarlierBuilds bans the donor whose id is about to be revoked under the given name, if some node may ignore the revocation.
 // If nothing gives the donor's whole id, it fails, unless some tracker answers and knows of no such node.
 func banForEarlierBuilds(ctx context.Context, env *environment, folder *publish.Folder, swarm *datadir.Copies, name string) error {
@@ -26,7 +30,7 @@ func banForEarlierBuilds(ctx context.Context, env *environment, folder *publish.
 		return nil
 	}
 	ids := folder.VouchedDonors()
-	unknown := errors.New("no tracker answers, so the donor's whole id is not known; start `kestrel host`, and run this command again")
+	unknown := errNoTrackerForID
 	if !slices.ContainsFunc(ids, isNamed) && swarm.Answered() {
 		donors, err := presentDonors(ctx, env, folder)
 		if err != nil && isSure {
