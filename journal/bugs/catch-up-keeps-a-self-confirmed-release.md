@@ -8,7 +8,7 @@
 
 **Cause.** A release that a tracker had confirmed stood against what a stale folder had staged, and [nothing shows which side is the stale one](../which-side-of-a-fork-is-stale.md). An earlier rule passed this case by guessing, and was removed.
 
-**Fix.** `catch-up` signs nothing until it is given `--keep-release NAME` or `--undo-release NAME`. A dry run asks the same question. A release that no tracker has confirmed, or whose version the other side has cancelled, is still taken back without one.
+**Fix.** `catch-up` signs nothing until it is given `--keep-release NAME` or `--undo-release NAME`. It prints one command for all such models, since a command for each led round in a circle. A dry run asks the same question. A release that no tracker has confirmed, or whose version the other side has cancelled, is still taken back without one.
 
 **Cost.** The operator needs one more command, also where the release was right. The version stays suspended until then.
 

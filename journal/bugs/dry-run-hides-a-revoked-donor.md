@@ -8,7 +8,7 @@
 
 **Cause.** The comparison listed only the valid invites and the enrolments.
 
-**Fix.** It lists the revoked donors too.
+**Fix.** It lists the revoked donors too, and the declared thefts.
 
 **Cost.** None is known.
 

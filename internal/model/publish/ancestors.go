@@ -18,8 +18,16 @@ func HistoryIn(dir string) History { return History{filepath.Join(dir, historyDi
 
 // Keep saves a catalogue, and deletes those that are not to be kept. It ignores errors, since every reader can do without a catalogue.
 func (h History) Keep(stamp catalog.Stamp, envelope []byte, keep []catalog.Stamp) {
+	h.add(stamp, envelope)
+	h.prune(keep)
+}
+
+func (h History) add(stamp catalog.Stamp, envelope []byte) {
 	_ = durable.Mkdir(h.dir, 0o755)
 	_ = durable.WriteFile(h.path(stamp), envelope, 0o644)
+}
+
+func (h History) prune(keep []catalog.Stamp) {
 	files, _ := os.ReadDir(h.dir)
 	for _, file := range files {
 		var old catalog.Stamp

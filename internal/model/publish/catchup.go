@@ -26,6 +26,9 @@ const (
 	Swarms   Side = "swarm"
 )
 
+// dismisses reports whether the changes of the copy at an index are left out. The swarm's copy comes first.
+func (s Side) dismisses(index int) bool { return s == Mine || (s == Swarms && index > 0) }
+
 // ErrMustChoose means that CatchUp cannot safely keep the changes of both sides.
 var ErrMustChoose = errors.New("the two catalogues cannot be joined, so choose one with --keep swarm or --keep mine; --dry-run shows what either would change")
 
@@ -86,8 +89,7 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		if keep == Swarms {
 			d.precautions = precautions{RevokedDonors: d.precautions.RevokedDonors}
 		}
-		readmits := len(d.readmitted(ahead[0].Access, base.Access, ahead[0].Access)) > 0
-		hasOwnChanges := !descends || released || readmits || !d.precautions.areIn(ahead[0].Catalog)
+		hasOwnChanges := !descends || released || !d.precautions.areIn(ahead[0].Catalog)
 		merelyBehind := keep != Mine && len(ahead) == 1 && !hasOwnChanges
 		if merelyBehind {
 			d.Catalog = ahead[0].Catalog
@@ -102,6 +104,10 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		if keep != Mine {
 			d.noteHeldBack(ahead)
 		}
+		question := askAboutReleases(d.undecided)
+		if question != nil {
+			d.conflicts = append(d.conflicts, question.Error()+".")
+		}
 		done.Conflicts = d.conflicts
 		done.ByRetiredKey = len(ahead) > len(inForce)
 		if d.restored != (catalog.Stamp{}) {
@@ -111,8 +117,8 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		switch {
 		case dryRun:
 			return errUnchanged
-		case d.undecided != nil:
-			return d.undecided
+		case question != nil:
+			return question
 		case merelyBehind:
 			return d.adopt(ahead[0])
 		}
@@ -199,6 +205,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		}
 		var parted catalog.Catalog
 		if found {
+			base = withUndoneReleases(base, joined, theirs.Catalog)
 			base, theirs.Catalog = d.folder.withRetiredAtFork(base, joined, theirs.Catalog)
 			parted = base
 			if len(base.Thefts) > 0 {
@@ -207,10 +214,10 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 			bannedEarlier = union(bannedEarlier, base.BannedPeers...)
 		}
 		hasNewCharter := theirs.Epoch > base.Epoch && !d.folder.mayHaveHad(d.parent, theirs.Charter)
-		switch {
-		case found && keep == Mine && hasNewCharter:
+		if found && keep.dismisses(i) && hasNewCharter {
 			removedTrackers = union(removedTrackers, trackersRemoved(base.Charter, theirs.Charter)...)
-		case found && keep == Swarms:
+		}
+		if found && keep == Swarms {
 			removedTrackers = union(removedTrackers, trackersRemoved(base.Charter, d.parent.Charter)...)
 			if i == 0 && d.parent.LacksTheftOf(theirs.Charter) {
 				// The operator had no other side to choose, and no thief can have added or moved a tracker.
@@ -224,7 +231,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		switch {
 		case keep == Mine && joined.LacksTheftOf(theirs.Charter):
 			return errors.New("the root key has declared a theft since this folder's catalogue, which may trust the thief's keys; use --keep swarm, and make your changes again")
-		case keep == Mine, keep == Swarms && i > 0:
+		case keep.dismisses(i):
 			base = theirs.Catalog
 		case keep == Swarms:
 			base = joined

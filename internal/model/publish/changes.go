@@ -24,6 +24,9 @@ func changes(was, now catalog.Catalog) []string {
 func facts(c catalog.Catalog) (lines []string) {
 	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
 	say("signing key %v", c.Key)
+	for _, theft := range c.Thefts {
+		say("theft of signing key %v", theft.Key)
+	}
 	for _, t := range c.Trackers {
 		say("tracker %v at %q", t.ID, t.Addrs)
 	}

@@ -46,8 +46,8 @@ type draft struct {
 	everConfirmed uint64
 	// conflicts is as in CaughtUp.
 	conflicts []string
-	// undecided asks the operator about the conflicts that CatchUp cannot settle. Only a dry run goes on without the answers.
-	undecided error
+	// undecided holds the releases that CatchUp cannot settle. Only a dry run goes on without the operator's answers.
+	undecided []catalog.Model
 	// newSigner is the key that the draft's charter appoints, if that is not the parent's.
 	newSigner catalog.Signer
 	// before holds the writes that the catalogue depends on. They are made once it has been signed,
@@ -231,6 +231,8 @@ func (d *draft) makeRoom() bool {
 // save makes the signed draft the folder's catalogue.
 func (d *draft) save(signed []byte) error {
 	f := d.folder
+	// If this command is killed once it has saved, CatchUp and removeLeftovers still need the parent.
+	f.history().add(d.parent.Stamp(), d.parentEnvelope)
 	for _, write := range append(d.before, func() error { return f.rememberUnlisted(d.parent, d.Catalog) }) {
 		if err := write(); err != nil {
 			return err
@@ -244,7 +246,7 @@ func (d *draft) save(signed []byte) error {
 	}
 	f.noteSaved(d.provenance())
 	f.saveSpare(signed)
-	f.history().Keep(d.parent.Stamp(), d.parentEnvelope, append(d.Lineage(), d.restored))
+	f.history().prune(append(d.Lineage(), d.restored))
 	var err error
 	for _, write := range d.after {
 		err = errors.Join(err, write())
@@ -284,11 +286,6 @@ func (d *draft) recharterWithNewKey(charter catalog.Charter) error {
 	// The new key is saved before the catalogue, and the old one deleted afterwards, so that a crash
 	// cannot leave a catalogue without its key.
 	d.before = append(d.before, func() error { return saveKey(f.signerPath(charter.Key), d.newSigner) })
-	d.before = append(d.before, func() error {
-		// By the history, removeLeftovers knows the old key if this command is killed before it has deleted that.
-		_ = os.WriteFile(f.history().path(d.parent.Stamp()), d.parentEnvelope, 0o644)
-		return nil
-	})
 	d.after = append(d.after, func() error { return removeIfThere(f.signerPath(d.parent.Key)) })
 	return d.recharter(charter)
 }

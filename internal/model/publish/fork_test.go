@@ -167,3 +167,19 @@ func TestAFolderThatIsBehindPrintsNoInviteThatTheSwarmHasRevoked(t *testing.T) {
 		}
 	}
 }
+
+func TestOneCommandSettlesEveryDisputedRelease(t *testing.T) {
+	f := newFolder(t)
+	a, b := stageTiny(t, f, "a", 1), stageTiny(t, f, "b", 2)
+	spare := backUp(t, f)
+	stageTiny(t, spare, "a", 3)
+	stageTiny(t, spare, "b", 4)
+	check(t, f.Release("a", a), f.Release("b", b))
+	if _, err := hearing(f, spare).CatchUp(Unchosen, false); err == nil || !strings.Contains(err.Error(), "--keep-release a --keep-release b`") {
+		t.Errorf("the advice is %v", err)
+	}
+	must(hearing(f, spare).WithReleases(map[string]bool{"a": true, "b": false}).CatchUp(Unchosen, false))
+	if c := must(f.Catalog()); !c.IsReleased(a.ModelID()) || c.IsReleased(b.ModelID()) {
+		t.Errorf("the answers give %q", facts(c))
+	}
+}

@@ -15,10 +15,9 @@ import (
 func (d *draft) releaseHeldBack(copies []verifiedCopy, keep Side) (released bool) {
 	for i := range copies {
 		theirs := &copies[i].Catalog
-		dismissed := keep == Mine || (keep == Swarms && i > 0)
 		for j, served := range theirs.Models {
 			own, _ := d.parent.Named(served.Name) // The zero hash of a missing model is in no list.
-			if staged, ok := d.stagedAndAwaited(*theirs, served); ok && !dismissed && own.Manifest == served.Manifest {
+			if staged, ok := d.stagedAndAwaited(*theirs, served); ok && !keep.dismisses(i) && own.Manifest == served.Manifest {
 				own = staged
 				d.released = union(d.released, own.Manifest) // It may go on waiting for the seed.
 			}
@@ -50,6 +49,19 @@ func (d *draft) stagedAndAwaited(interim catalog.Catalog, served catalog.Model) 
 func awaits(interim catalog.Catalog, h manifest.Hash) bool {
 	_, replaced := interim.RetiredVersion(h)
 	return slices.Contains(interim.HeldBack, h) && !replaced
+}
+
+// withUndoneReleases returns the catalogue at a fork with the versions released that it was waiting for, that ours lists, and that
+// theirs has retired since. Such a release came before the fork, so it is theirs that has changed the model, even by going back.
+func withUndoneReleases(base, ours, theirs catalog.Catalog) catalog.Catalog {
+	base.Models = slices.Clone(base.Models)
+	for i, served := range base.Models {
+		own, _ := ours.Named(served.Name)
+		if _, undone := theirs.RetiredVersion(own.Manifest); undone && awaits(base, own.Manifest) {
+			base.Models[i] = own
+		}
+	}
+	return base
 }
 
 // noteHeldBack tells the operator of each version that one of the copies waits for, and that the draft has not released.

@@ -78,3 +78,21 @@ func TestAWaitingReleaseUndoesNoChangeOfTheRestoredFolder(t *testing.T) {
 	wantConflict(t, must(hearing(restored, tracker).CatchUp(Unchosen, false)), "was waiting")
 	wantVersions(t, restored, manifest.Hash{}, waiting)
 }
+
+func TestAWaitingReleaseThatWasLaterTakenBackDoesNotOutlastTheNextCatchUp(t *testing.T) {
+	f := newFolder(t)
+	first := publishTiny(t, f, "m", 1)
+	stale := backUp(t, f)
+	waiting := stageTiny(t, f, "m", 2)
+	beforeRelease := backUp(t, f)
+	check(t, f.Release("m", waiting))
+	afterRelease := backUp(t, f)
+	sendInterim(t, f, stale)
+	publishTiny(t, f, "m", 1)
+	for _, restored := range []*Folder{beforeRelease, afterRelease} {
+		must(hearing(restored, stale).CatchUp(Unchosen, false))
+		check(t, restored.Ban(nil, networks("10.0.0.0/8")))
+		must(hearing(restored, f).CatchUp(Unchosen, false))
+		wantVersions(t, restored, first, manifest.Hash{})
+	}
+}

@@ -325,3 +325,29 @@ func TestAJoinOfTwoMovesBansTheSeedThatWasLeftBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestAPrecautionThatRepeatsTheSwarmsVeryCatalogueIsKept(t *testing.T) {
+	swarm := newFolder(t)
+	check(t, swarm.TrustEveryone(true))
+	restored := backUp(t, swarm)
+	check(t, swarm.TrustEveryone(false), swarm.TrustEveryone(true), restored.TrustEveryone(false))
+	if !must(swarm.Catalog()).Follows(must(restored.Catalog())) {
+		t.Fatal("the two folders have signed different catalogues")
+	}
+	if must(hearing(restored, swarm).CatchUp(Unchosen, false)); must(restored.Catalog()).TrustsEveryone {
+		t.Error("every donor is trusted again")
+	}
+}
+
+func TestACatalogueIsInTheHistoryBeforeItIsReplaced(t *testing.T) {
+	f := newFolder(t)
+	check(t, f.update(func(d *draft) error {
+		d.before = append(d.before, func() error {
+			if _, found := f.history().Find(d.Root, d.parent.Stamp()); !found {
+				t.Error("a command that is killed after saving would leave no record of the fork")
+			}
+			return nil
+		})
+		return nil
+	}))
+}

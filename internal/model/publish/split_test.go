@@ -88,3 +88,15 @@ func TestASideThatLacksATheftCannotBeNamed(t *testing.T) {
 		t.Error("the stolen key's side is kept")
 	}
 }
+
+func TestKeepingOneSideOfASplitBringsBackNoTrackerThatTheOtherHasRemoved(t *testing.T) {
+	kept := newFolder(t)
+	trackers := must(kept.Catalog()).Trackers
+	check(t, addTracker(kept, 2))
+	f, other := backUp(t, kept), backUp(t, kept)
+	check(t, kept.Ban(nil, networks("10.0.0.0/8")), other.SetTrackers(trackers))
+	must(hearing(f, kept, other).CatchUp(Side(must(kept.Catalog()).Stamp().String()), false))
+	if ids := trackerIDs(must(f.Catalog())); len(ids) != 1 {
+		t.Errorf("the trackers are %v", ids)
+	}
+}

@@ -1,10 +1,10 @@
 package publish
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
@@ -109,12 +109,25 @@ func (d *draft) settleDropped(base, ours, theirs catalog.Catalog) []catalog.Reti
 			retired = slices.DeleteFunc(retired, func(r catalog.RetiredVersion) bool { return r.Manifest == m.Manifest })
 			retired = append(retired, catalog.RetiredVersion{Name: m.Name, Manifest: m.Manifest, WithdrawnIn: theirs.Version})
 		default:
-			question := fmt.Errorf("%s; say whether the release stands, with `kestrel catch-up --keep-release %s` or `kestrel catch-up --undo-release %[2]s`", dispute, m.Name)
-			d.conflicts = append(d.conflicts, question.Error()+".")
-			d.undecided = errors.Join(d.undecided, question)
+			d.undecided = union(d.undecided, m)
 		}
 	}
 	return retired
+}
+
+// askAboutReleases returns an error that asks whether some disputed releases stand, or nil if there are none.
+func askAboutReleases(disputed []catalog.Model) error {
+	if len(disputed) == 0 {
+		return nil
+	}
+	var names, versions []string
+	for _, m := range disputed {
+		names = append(names, m.Name)
+		versions = append(versions, fmt.Sprintf("%s@%.12s", m.Name, m.Manifest))
+	}
+	return fmt.Errorf("%s: released here, but given up on the other side while staged; say whether each release stands, "+
+		"with `kestrel catch-up --keep-release %s` or `kestrel catch-up --undo-release %s`, and keep any flags that you have given already",
+		strings.Join(versions, " and "), strings.Join(names, " --keep-release "), strings.Join(names, " --undo-release "))
 }
 
 // withoutLateCancellations leaves out the versions that this folder has only staged and cancelled, and that theirs has released.
