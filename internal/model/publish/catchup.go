@@ -3,13 +3,11 @@ package publish
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -360,146 +358,4 @@ func (d *draft) sealJoinedCharter(copies []verifiedCopy, keep Side) error {
 	}
 	charter.Epoch++
 	return d.recharter(charter)
-}
-
-// mergeCharters returns what ours and theirs have each made of base, with the later of their epochs. If
-// both have appointed a key, it has ours. It keeps every theft.
-func mergeCharters(base, ours, theirs catalog.Charter) catalog.Charter {
-	c := ours.WithRetirementsOf(theirs)
-	c.Epoch = max(ours.Epoch, theirs.Epoch)
-	c.Settled = max(ours.Settled, theirs.Settled)
-	for _, theft := range theirs.Thefts {
-		if !c.ListsTheft(theft.Key) {
-			c.Thefts = append(slices.Clip(c.Thefts), theft)
-		}
-	}
-	// A charter that is older than base has changed nothing, whichever ancestors a thief claims for it.
-	if theirs.Epoch < base.Epoch {
-		return c
-	}
-	if ours.Key == base.Key {
-		c.Key = theirs.Key
-	}
-	c.Trackers = mergeTrackers(base.Trackers, ours.Trackers, theirs.Trackers)
-	return c
-}
-
-// mergeTrackers merges lists of trackers. If both sides have moved one, it is where ours says, since a
-// restored folder is where the server is now.
-func mergeTrackers(base, ours, theirs []wire.Peer) (merged []wire.Peer) {
-	addrs := func(trackers []wire.Peer) map[wire.PeerID]string {
-		byID := make(map[wire.PeerID]string)
-		for _, t := range trackers {
-			byID[t.ID] = fmt.Sprintf("%q", t.Addrs)
-		}
-		return byID
-	}
-	kept := mergeMaps(addrs(base), addrs(theirs), addrs(ours))
-	for _, t := range slices.Concat(theirs, ours) {
-		if kept[t.ID] == fmt.Sprintf("%q", t.Addrs) {
-			merged = append(merged, t)
-			delete(kept, t.ID)
-		}
-	}
-	if len(merged) == 0 {
-		return ours // Each side has removed the tracker that the other kept.
-	}
-	return merged
-}
-
-// merge returns a catalogue with the changes that ours and theirs have each made to base. Where both
-// have changed the same model's weights, or its description, theirs wins.
-func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
-	c := theirs
-	c.DiscardIn = 0 // One side may have retired a model since the other's discard.
-	c.Charter = mergeCharters(base.Charter, ours.Charter, theirs.Charter)
-	c.Version = max(ours.Version, theirs.Version)
-	if theirs.Closed == base.Closed {
-		c.Closed = ours.Closed
-	}
-	c.BannedPeers = mergeSets(base.BannedPeers, ours.BannedPeers, theirs.BannedPeers)
-	c.BannedNetworks = mergeSets(base.BannedNetworks, ours.BannedNetworks, theirs.BannedNetworks)
-	c.Revoked = mergeSets(base.Revoked, ours.Revoked, theirs.Revoked)
-	c.Invites = without(mergeSets(base.Invites, ours.Invites, theirs.Invites), c.Revoked...)
-	c.Enrolled = mergeSets(base.Enrolled, ours.Enrolled, theirs.Enrolled)
-	if theirs.TrustsEveryone == base.TrustsEveryone {
-		c.TrustsEveryone = ours.TrustsEveryone
-	}
-	c.Seeds = mergeSets(base.Seeds, ours.Seeds, theirs.Seeds)
-	c.SeedAddrs = mergeMaps(base.SeedAddrs, theirs.SeedAddrs, ours.SeedAddrs)
-	maps.DeleteFunc(c.SeedAddrs, func(id wire.PeerID, _ string) bool { return !slices.Contains(c.Seeds, id) })
-
-	c.Retired = mergeRetired(base, ours, theirs)
-	models := mergeMaps(weightsByName(base), weightsByName(ours), weightsByName(theirs))
-	c.Models = nil
-	c.Profiles = make(map[manifest.Hash][]byte)
-	for _, name := range slices.Sorted(maps.Keys(models)) {
-		// If the other side has withdrawn or cancelled the version that wins, its own takes that one's place.
-		candidates := []catalog.Model{models[name], weightsByName(theirs)[name], weightsByName(ours)[name]}
-		i := slices.IndexFunc(candidates, func(m catalog.Model) bool { return m.Name == name && !c.Withdraws(m.Manifest) })
-		if i < 0 {
-			continue
-		}
-		m := candidates[i]
-		mergeTexts(&m, base, ours, theirs)
-		m.URL = mergeURL(m, base, ours, theirs)
-		c.Models = append(c.Models, m)
-	}
-	c.Staged = mergeStaged(base, ours, theirs, c)
-	for _, m := range c.All() {
-		for _, from := range []catalog.Catalog{ours, theirs} {
-			if profile := from.Profiles[m.Manifest]; profile != nil && c.ProfileBytes()+len(profile) <= catalog.MaxProfileBytes {
-				c.Profiles[m.Manifest] = profile
-			}
-		}
-	}
-	return c
-}
-
-func mergeSets[T comparable](base, ours, theirs []T) []T {
-	removed := without(base, ours...)
-	added := without(ours, base...)
-	return union(without(theirs, removed...), added...)
-}
-
-// mergeMaps merges maps in which the zero value stands for an absent key. Where both have changed a key, theirs wins.
-func mergeMaps[K, V comparable](base, ours, theirs map[K]V) map[K]V {
-	merged := make(map[K]V)
-	for _, from := range []map[K]V{ours, theirs} {
-		for key := range from {
-			value, found := theirs[key]
-			if value == base[key] {
-				value, found = ours[key]
-			}
-			if found {
-				merged[key] = value
-			}
-		}
-	}
-	return merged
-}
-
-// mergeURL returns the web address of a version of a model that at least one side lists.
-func mergeURL(m catalog.Model, base, ours, theirs catalog.Catalog) string {
-	was, _ := base.Model(m.ID())
-	own, _ := ours.Model(m.ID())
-	other, _ := theirs.Model(m.ID())
-	theyKeptIt := other.Manifest == was.Manifest && other.URL == was.URL
-	if own.Manifest == m.Manifest && (other.Manifest != m.Manifest || theyKeptIt) {
-		return own.URL
-	}
-	return other.URL
-}
-
-// weightsByName returns a catalogue's models without their descriptions and web addresses, so that a change to one of those
-// cannot outweigh a replacement or a withdrawal.
-func weightsByName(c catalog.Catalog) map[string]catalog.Model {
-	models := make(map[string]catalog.Model)
-	for _, m := range c.Models {
-		m.About = catalog.About{}
-		overrideTexts(&m, catalog.About{})
-		m.URL = ""
-		models[m.Name] = m
-	}
-	return models
 }
