@@ -1,15 +1,20 @@
-# Quitting the browser during a reply lost all of its words
+# Quitting the browser during a reply loses the words that were shown
 
-**Fixed,** but for the last three seconds of them.
+**Open.** Press Stop, or close the tab, before you quit.
 
 **Found by** an outside test of the chat page.
 
 **How it showed.** Chromium was quit after 600 characters, and Kestrel was restarted. The conversation had none of the reply.
 
-**Cause.** An unfinished reply was saved only at `pagehide`, which does not reach the disk when the browser quits.
+**Cause.** An unfinished reply is saved only at `pagehide`, which does not reach the disk when the browser quits.
 
-**Fix.** It is saved within three seconds of each piece. Saving at `beforeunload` and `visibilitychange` instead kept the words in one run of two.
+**What was tried.**
 
-**Cost.** Another tab that shows the same conversation is redrawn as often. Saving every piece would rewrite the whole conversation for each token.
+| attempt | result |
+|---|---|
+| save at `beforeunload` and `visibilitychange` too | It kept the words in one run of two |
+| save the conversation within three seconds of each piece (78d345d1) | It kept 436 of 614 characters, but `TestAMessageWaitsForTheReplyBeforeIt` then failed on a busy machine: another tab's waiting message was never sent. By our reading, the save put back an older copy of that turn, since a tab's own copy wins a tie |
 
-**Test.** `TestAnUnfinishedReplyIsSavedAsItComes`.
+**What to try.** Save the unfinished words under a key of their own, which no other tab writes.
+
+**Test.** The script of this name, which is expected to fail.

@@ -344,13 +344,3 @@ func TestACollectedReplyThatCannotBeSavedStaysInItsConversation(t *testing.T) {
 	page.say("two")
 	page.await(".assistant", "textContent", "chat 2 (wait, chat 1 began and ended, two)")
 }
-
-func TestAnUnfinishedReplyIsSavedAsItComes(t *testing.T) {
-	t.Parallel()
-	chatter := &scripted{goOn: make(chan struct{})}
-	page := pageWith(t, chatter)
-	page.say("wait")
-	page.awaitSaved("chat 1 began")
-	chatter.goOn <- struct{}{}
-	page.awaitSaved("chat 1 began and ended")
-}

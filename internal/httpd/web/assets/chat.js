@@ -295,9 +295,6 @@ async function follow(conversation, method) {
   showConversation();
   changed();
   let frame = 0;
-  // A browser that quits may lose what is saved at pagehide, so the words are also saved as they come.
-  const saveAfterMs = 3000;
-  let saving = 0;
   let mayGoOn = false;
   try {
     const body = method === "PUT" ? await requestFor(conversation, turn, controller.signal) : undefined;
@@ -305,10 +302,6 @@ async function follow(conversation, method) {
     Object.assign(turn, { content: "", reasoning: "", cutShort: true });
     for await (const chunk of chunks(response)) {
       absorb(turn, chunk);
-      saving ||= setTimeout(() => {
-        saving = 0;
-        save(conversation);
-      }, saveAfterMs);
       cancelAnimationFrame(frame);
       if (conversation === current) frame = requestAnimationFrame(showLastTurn);
     }
@@ -321,7 +314,6 @@ async function follow(conversation, method) {
   }
   if (!mayGoOn) delete turn.replyId;
   cancelAnimationFrame(frame);
-  clearTimeout(saving);
   replying = null;
   save(conversation);
   // If this fails, the node deletes the reply after two minutes.
