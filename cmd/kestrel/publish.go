@@ -127,7 +127,7 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 	var roomChecked sync.Once
 	return node.Publish(ctx, folder, where, publish.Options{
 		Name: p.name, ChunkBytes: int(p.chunk), Profiler: profiler, TrustHTTP: p.trustHTTP, Staged: p.staged,
-		Received: download.Receive,
+		Allow: download.Allow, Received: download.Receive,
 		Check: func(ctx context.Context, model gguf.Model) error {
 			// Such a model is still published, since volunteers may have a newer kestrel, and can export it for other programs.
 			if err := checkArchitecture(model); err != nil && !warned {

@@ -28,7 +28,10 @@ func refuseFar(ip netip.Addr) error {
 
 // publishingClient returns a client for reading a model that has no hashes yet.
 func publishingClient(opts publish.Options) *httprange.Client {
-	cfg := httprange.Config{Hub: httprange.HubFromEnvironment(), KeepTLS: true, PermitPlain: refuseFar, Waiting: opts.Waiting, Received: opts.Received}
+	cfg := httprange.Config{
+		Hub: httprange.HubFromEnvironment(), KeepTLS: true, PermitPlain: refuseFar,
+		Waiting: opts.Waiting, Allow: opts.Allow, Received: opts.Received,
+	}
 	if opts.TrustHTTP {
 		cfg.PermitPlain = nil
 	}

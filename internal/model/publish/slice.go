@@ -48,6 +48,8 @@ type Options struct {
 	Rereading func()
 	// Waiting, if set, is called when a web server has asked for no requests for a while.
 	Waiting func(time.Duration)
+	// Allow, if set, waits until some of the wanted bytes may be asked of a web server, and returns how many.
+	Allow func(ctx context.Context, wanted int) (int, error)
 	// Received, if set, is told of the bytes that come from a web server, and may hold the reading up.
 	Received func(ctx context.Context, bytes int) error
 	// Check, if set, is given the model before it is hashed. If it returns an error, the model is not

@@ -50,6 +50,8 @@ type Config struct {
 	Verifies bool
 	// Waiting, if set, is called when a server has asked for no requests for more than a few seconds.
 	Waiting func(time.Duration)
+	// Allow, if set, is called before a Reader asks for some bytes. It may wait, and returns how many of them may be asked for now.
+	Allow func(ctx context.Context, bytes int) (int, error)
 	// Received, if set, is told of each piece that a Reader has read. It may hold the Reader up, or end it with an error.
 	Received func(ctx context.Context, bytes int) error
 	// PermitPlain, if set, is called with the IP address that has answered a request over plain HTTP, and may refuse the

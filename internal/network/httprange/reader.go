@@ -145,6 +145,13 @@ func (r *Reader) ReadAt(p []byte, offset int64) (n int, err error) {
 }
 
 func (r *Reader) readOnce(p []byte, offset int64) (int, error) {
+	if allow := r.file.client.cfg.Allow; allow != nil {
+		bytes, err := allow(r.ctx, len(p))
+		if err != nil {
+			return 0, fmt.Errorf("%w: %w", errStopped, err)
+		}
+		p = p[:bytes]
+	}
 	answer, err := r.file.Get(r.ctx, offset, int64(len(p)))
 	if err != nil {
 		return 0, err

@@ -1,6 +1,7 @@
 package httprange
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -117,5 +118,22 @@ func TestAModelThatWasQuantisedWithAnImportanceMatrixIsAModel(t *testing.T) {
 		if got, err := (hubName{}).choose([]string{other, want}); got != want {
 			t.Errorf("got %q and %v, want %q", got, err, want)
 		}
+	}
+}
+
+func TestAReaderAsksOnlyForWhatItIsAllowed(t *testing.T) {
+	const allowedBytes = 3
+	c := NewClient(Config{Allow: func(_ context.Context, bytes int) (int, error) { return min(bytes, allowedBytes), nil }})
+	r := mustOpen(t, c, addressOf(t, func(w http.ResponseWriter, r *http.Request) {
+		var first, last int
+		fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+		if last-first >= allowedBytes {
+			t.Errorf("it asked for bytes %d to %d", first, last)
+		}
+		serveContents(w, r)
+	}))
+	got := make([]byte, len(contents))
+	if _, err := r.ReadAt(got, 0); err != nil || string(got) != contents {
+		t.Errorf("got %q and %v", got, err)
 	}
 }

@@ -12,13 +12,21 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 )
 
+// requestSpan is how much time's worth of max-download one request may ask for.
+const requestSpan = time.Second
+
 // A Download keeps to the owner's limits what a command reads from a web server without a node. It adds to the count that is
 // in its file at each save, so several commands can use one file. It is safe for concurrent use.
 type Download struct {
 	path string
 	// current returns the owner's limits as they are now.
 	current func() Limits
-	limiter *rate.Limiter
+	// requests paces what is asked for, all of which the system receives at the line's speed. reads paces what is taken from the
+	// system, which slows a long range that was asked for before the cap was lowered.
+	requests, reads *rate.Limiter
+
+	// turn holds a value while a request waits for the cap. If several waited at once, their waits would end together.
+	turn chan struct{}
 
 	mu           sync.Mutex
 	unsavedBytes int64
@@ -34,7 +42,10 @@ type Download struct {
 // NewDownload returns a Download that counts its bytes in the file at ledgerPath. It shares max-download with the processes
 // that count in that file or in otherLedgers.
 func NewDownload(ledgerPath string, current func() Limits, otherLedgers ...string) *Download {
-	d := &Download{path: ledgerPath, current: current, limiter: rate.NewLimiter(rate.Inf, httprange.PieceBytes), savedAt: time.Now()}
+	d := &Download{path: ledgerPath, current: current, savedAt: time.Now()}
+	d.requests = rate.NewLimiter(rate.Inf, httprange.PieceBytes)
+	d.turn = make(chan struct{}, 1)
+	d.reads = rate.NewLimiter(rate.Inf, httprange.PieceBytes)
 	d.down = newSharedCap("down", ledgerPath, otherLedgers, 0)
 	d.idle = time.AfterFunc(checkEvery, func() {
 		d.mu.Lock()
@@ -54,9 +65,34 @@ func (d *Download) refresh() {
 	d.down.announce(d.limits.MaxDownload > 0)
 	d.down.countOthers(d.limits.MaxDownload)
 	bytesPerS := cmp.Or(rate.Limit(d.down.share(d.limits.MaxDownload)), rate.Inf)
-	d.limiter.SetLimit(bytesPerS)
+	d.requests.SetLimit(bytesPerS)
+	d.reads.SetLimit(bytesPerS)
 	pieceTime := time.Duration(httprange.PieceBytes / float64(bytesPerS) * float64(time.Second))
 	d.idle.Reset(2*checkEvery + pieceTime)
+}
+
+// Allow waits until some of the wanted bytes may be asked for, and returns how many.
+func (d *Download) Allow(ctx context.Context, wanted int) (allowed int, _ error) {
+	select {
+	case d.turn <- struct{}{}:
+		defer func() { <-d.turn }()
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	began := time.Now()
+	for {
+		d.mu.Lock()
+		d.refresh()
+		d.mu.Unlock()
+		piece := min(wanted-allowed, httprange.PieceBytes)
+		if err := d.requests.WaitN(ctx, piece); err != nil {
+			return 0, err
+		}
+		allowed += piece
+		if allowed == wanted || time.Since(began) >= requestSpan {
+			return allowed, nil
+		}
+	}
 }
 
 // Receive counts a piece of at most httprange.PieceBytes, and waits until more may be read. Under a monthly cap it fails if the count cannot be saved.
@@ -73,7 +109,7 @@ func (d *Download) Receive(ctx context.Context, bytes int) error {
 			return err
 		}
 	}
-	return d.limiter.WaitN(ctx, bytes)
+	return d.reads.WaitN(ctx, bytes)
 }
 
 // Save adds to the file what has been received since the last save.
