@@ -282,6 +282,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [old-witnesses-stall-a-repair](bugs/old-witnesses-stall-a-repair.md): During an upgrade, with the seed dead, an upgraded donor's spare copies do not make way for a repair.
+- [quitting-the-browser-loses-the-words-shown](bugs/quitting-the-browser-loses-the-words-shown.md): Quitting the browser during a reply loses the words that were shown.
 - [refused-change-from-a-spare-stops-a-model](bugs/refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model until `catch-up`.
 - [refused-change-stops-a-model-at-the-second-tracker](bugs/refused-change-stops-a-model-at-the-second-tracker.md): A change that the swarm has refused stops a model at the second tracker.
 - [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle or slow donor, or a tracker that lies.
@@ -808,6 +809,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [keep-swarm-keeps-an-abandoned-move](bugs/keep-swarm-keeps-an-abandoned-move.md): `catch-up --keep swarm` kept an abandoned move.
 - [kill-forgets-that-deleting-frees-nothing](bugs/kill-forgets-that-deleting-frees-nothing.md): After a kill, a cache deleted another 256 MB under a snapshot that cannot be seen.
 - [killed-command-leaves-keys](bugs/killed-command-leaves-keys.md): A killed command could leave the operator without an invite, and left a retired key or temporary files behind.
+- [killed-command-loses-the-catalogue-at-the-fork](bugs/killed-command-loses-the-catalogue-at-the-fork.md): A killed command could lose the catalogue at a fork.
 - [killed-export-destroys-first-part](bugs/killed-export-destroys-first-part.md): A killed export of a split model could lose the first part for good.
 - [killed-export-finished-blindly](bugs/killed-export-finished-blindly.md): Finishing a killed export could mix two versions, or overwrite a newer file.
 - [killed-export-forgets-import](bugs/killed-export-forgets-import.md): An export over an imported file, killed after the rename, left the model unusable offline.
@@ -1104,7 +1106,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [quantising-hides-an-overflow](bugs/quantising-hides-an-overflow.md): In a quantised model, an overflow gave a wrong reply with status 200.
 - [quic-guard-closes-honest-connections](bugs/quic-guard-closes-honest-connections.md): The guard on QUIC could close an honest connection that had many requests behind one lost packet.
 - [quit-key-leaves-no-echo](bugs/quit-key-leaves-no-echo.md): The terminal's quit key, pressed during a reply, left it without echo.
-- [quitting-the-browser-loses-the-words-shown](bugs/quitting-the-browser-loses-the-words-shown.md): Quitting the browser during a reply lost all of its words.
 - [quoted-call-fails-the-reply](bugs/quoted-call-fails-the-reply.md): A tool call that was quoted on several lines failed the reply.
 - [quoted-call-in-a-tag-is-made](bugs/quoted-call-in-a-tag-is-made.md): A call that Llama only quoted was made again, if a tag, a bracket or a comma ended its line.
 - [quoted-call-is-made](bugs/quoted-call-is-made.md): A tool call that the model only quoted, with the real token, was made.
@@ -1283,6 +1284,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [seed-announces-a-version-whose-file-is-away](bugs/seed-announces-a-version-whose-file-is-away.md): The seed announced a replacement whose file it could not open, and new chats then failed.
 - [seed-drops-the-version-that-the-swarm-keeps](bugs/seed-drops-the-version-that-the-swarm-keeps.md): While a replacement waited for its file, the seed stopped serving the earlier version.
 - [seed-hears-only-one-rival](bugs/seed-hears-only-one-rival.md): The seed heard of only one rival.
+- [seed-keeps-its-folders-side-of-a-fork-to-itself](bugs/seed-keeps-its-folders-side-of-a-fork-to-itself.md): A seed could keep its folder's side of a fork to itself.
 - [seed-stays-behind-its-moved-tracker](bugs/seed-stays-behind-its-moved-tracker.md): A seed that had been advertised beside its own tracker did not move with it.
 - [seed-stopped-in-a-pause-gets-model-announced](bugs/seed-stopped-in-a-pause-gets-model-announced.md): A `publish` that a paused seed had saved was announced once that seed had been stopped.
 - [seed-swaps-sound-file-for-damaged](bugs/seed-swaps-sound-file-for-damaged.md): A seed closed the last sound copy of a model for a replacement that only a sample had verified.
