@@ -265,6 +265,10 @@ It has been replaced, but what these pages found about swarms still holds.
 - [beside-the-release](leads/beside-the-release.md): The new build beside 82c33128: what held, and leads.
 - [guides](leads/guides.md): Leads on the operator's guides.
 - [page-and-split-models](leads/page-and-split-models.md): The chat page, split and web models, and the vendors' clients: what held, and leads.
+- [bookings](leads/bookings.md): Bookings, retired room and repair.
+- [catching-up](leads/catching-up.md): Leads on catching up, rotating and revoking.
+- [paths-and-engine](leads/paths-and-engine.md): The newest fixes to the network, the node and the engine.
+- [shrinking-together](leads/shrinking-together.md): Donors that shrink together.
 
 ## Bugs
 
