@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network/transport"
@@ -131,17 +132,25 @@ func (cn *connector) answer(tracker wire.Peer, ch channel, m *wire.Call) {
 	case m.Way == wire.WayPunch:
 		ch.send(cn.answerPunch(m))
 	case m.Peer == tracker.ID:
-		go cn.answerReverse(m, tracker.Addrs)
+		go cn.answerReverse(m, tracker.Addrs, cn.dialerForRelay())
 	default:
-		go cn.answerReverse(m, []string{m.Addr.String()})
+		// A request for a connection does not say what the connection is for. Most are for weights, so dial as for those.
+		go cn.answerReverse(m, []string{m.Addr.String()}, cn.dialForWeights)
 	}
 }
 
-func (cn *connector) answerReverse(m *wire.Call, addrs []string) {
+// dialerForRelay returns the way to dial a tracker that wants to relay a connection to this node. The caller may be trying to escape
+// a firewall that throttles UDP, and that firewall may be at this end.
+func (cn *connector) dialerForRelay() dialer {
+	if slices.ContainsFunc(cn.host.sockets.Streams(), (*transport.Stream).Crawls) {
+		return cn.tcpFirst
+	}
+	return cn.dialForWeights
+}
+
+func (cn *connector) answerReverse(m *wire.Call, addrs []string, dial dialer) {
 	ctx, cancel := context.WithTimeout(cn.host.ctx, cn.withGrace(dialTimeout))
-	// An incoming request for a connection does not say what the connection is for. Most are for weights, so dial as
-	// for those.
-	p, err := cn.dialAddrs(ctx, m.Peer, addrs, cn.dialForWeights)
+	p, err := cn.dialAddrs(ctx, m.Peer, addrs, dial)
 	cancel()
 	if err == nil && (opening{Protocol: callBack, Token: m.Token}).send(p) == nil {
 		cn.host.serve(p)

@@ -79,6 +79,9 @@ func (p *Stream) Datagrams() *datagram.Conn {
 // OverUDP reports whether the stream is a QUIC connection or a datagram session.
 func (p *Stream) OverUDP() bool { return p.quic != nil || p.Datagrams() != nil }
 
+// Crawls reports whether the stream is over QUIC, and its path has lately lost much of what was sent even at the lowest rate.
+func (p *Stream) Crawls() bool { return p.quic != nil && p.quic.window.crawl.applies() }
+
 // Unread returns about how many bytes have arrived and have not been read, such as those behind a lost
 // packet. It is known only over QUIC, and is otherwise zero.
 func (p *Stream) Unread() int64 {
