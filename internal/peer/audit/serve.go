@@ -74,7 +74,7 @@ func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, node
 	p := &prover{
 		meta: meta, holdings: holdings, node: node,
 		samples:    network.NewSubnetLimiter(samplesPerS, sampleBurst),
-		allowances: []allowance{smallAllowance(), trustedAllowance(node.Upload)},
+		allowances: []allowance{smallAllowance(node.Upload), trustedAllowance(node.Upload)},
 		readers:    make(chan struct{}, maxReaders),
 	}
 	if host.Self().Role == wire.Seed {
