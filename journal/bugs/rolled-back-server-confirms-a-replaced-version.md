@@ -10,6 +10,6 @@
 
 **Fix.** It doubts the seed after every start but a swarm's first, and after a long pause. See [when a catalogue counts as the newest](../when-a-catalogue-is-confirmed.md).
 
-**Cost.** Replies are unconfirmed for 25 s to two minutes after a restart.
+**Cost.** Replies are unconfirmed for 25 s to two minutes after a restart. Meanwhile each `run` waits 2 s for a confirmation, even with the whole model on disk, and so does one chat a minute in a `serve`. A tracker's "not yet" cannot end that wait, because a returning donor may bring a newer catalogue or the confirmation at any moment.
 
 **Test.** `TestWhoseWordConfirmsTheCatalogueOfATrackerThatHasRestarted`, `TestATrackerThatWakesConfirmsNothingAtFirst`, `TestARestartedServerDoesNotTakeItsOwnWord`, and the script `rolled-back-server-confirms-a-replaced-version`.
