@@ -94,8 +94,8 @@ with --dry-run first, and if they are not yours, run kestrel rotate-key --stolen
 	}
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "print the changes, and do not make them")
 	cmd.Flags().StringVar((*string)(&keep), "keep", "", "whose changes to keep: `both`, mine or swarm (default both, without those of a retired key)")
-	cmd.Flags().StringArrayVar(&keepReleases, "keep-release", nil, "keep the release of this `model`, although the other side gave that version up")
-	cmd.Flags().StringArrayVar(&undoReleases, "undo-release", nil, "take back the release of this `model`, if the other side gave that version up")
+	cmd.Flags().StringArrayVar(&keepReleases, "keep-release", nil, "keep the release of this `model`, if catch-up asks about it")
+	cmd.Flags().StringArrayVar(&undoReleases, "undo-release", nil, "take back the release of this `model`, if catch-up asks about it")
 	root.declare(cmd)
 	env.declareJSON(cmd)
 	return cmd

@@ -10,6 +10,8 @@
 
 **Fix.** The check is in `findInvite`, which both commands use. The error gives the old key, with which that can still be removed.
 
-**Cost.** After a theft, in a swarm with nameless keys, a revoked invite must be removed by its key.
+At first that refused any revoked name after a theft, if some key was nameless. But `--stolen-folder` replaces every seed. So a name is now taken at its word if the history shows its key as valid beside one of today's seeds.
 
-**Test.** `TestRevokingANameThatMayHaveBeenUsedAgainFails`.
+**Cost.** If there has been a theft, some key is nameless, and since an invite's revocation every seed has been replaced or 256 changes have been made, that invite must be removed by its key.
+
+**Test.** `TestRevokingANameThatMayHaveBeenUsedAgainFails` and `TestAfterATheftARevokedInviteCanBeRemovedByItsName`.

@@ -229,7 +229,13 @@ func (f *Folder) Revoke(name string) error {
 func (d *draft) mayNameAnother(key catalog.Key) bool {
 	names := d.folder.InviteNames()
 	isNameless := func(invite catalog.Key) bool { return invite != d.PublicTicket && names[invite] == "" }
-	return len(d.Thefts) > 0 && slices.Contains(d.Revoked, key) && slices.ContainsFunc(d.Invites, isNameless)
+	// That remedy replaces every seed, so it has not been used since a catalogue that shares one with this.
+	validSinceRemedy := func(stamp catalog.Stamp) bool {
+		then, _ := d.folder.earlier(d.parent, stamp) // A catalogue that is not kept lists no invite.
+		return slices.Contains(then.Invites, key) && slices.ContainsFunc(then.Seeds, d.IsOperator)
+	}
+	mayBeReused := len(d.Thefts) > 0 && slices.Contains(d.Revoked, key) && slices.ContainsFunc(d.Invites, isNameless)
+	return mayBeReused && !slices.ContainsFunc(d.Ancestors, validSinceRemedy)
 }
 
 // close revokes the public invite, and gives the operator one to use instead.

@@ -203,3 +203,9 @@ func TestADryRunShowsTheRevocationOfADonorThatWasNeverEnrolled(t *testing.T) {
 		t.Errorf("it shows %q", shown)
 	}
 }
+
+func TestAfterATheftARevokedInviteCanBeRemovedByItsName(t *testing.T) {
+	f := newPublicFolder(t)
+	must(f.Enrol("alice"))
+	check(t, f.RotateStolenKey(), f.Vouch(wire.PeerID{7}), f.Revoke("alice"), f.Revoke("alice"), f.Unenrol("alice"))
+}
