@@ -17,6 +17,11 @@ type Guard struct {
 	overdue atomic.Int32
 	// Buffers, unless it is nil, keeps those of ReadAt for its later calls.
 	Buffers chan []byte
+	// Crowded means that many reads share the drive, so a call's time starts again whenever one of them returns. That suits only a
+	// finite job, since reads from memory could otherwise keep a hung call waiting for ever.
+	Crowded bool
+	// reads counts the reads that have returned, if the drive is crowded.
+	reads atomic.Int64
 }
 
 // Stalled reports whether a call is overdue.
@@ -37,11 +42,15 @@ func Within[T any](g *Guard, limit time.Duration, call func() (T, error)) (none 
 	}()
 	// The wait is in several parts, so that a process which is suspended loses only one of them.
 	const parts = 4
-	for range parts {
+	for silent := 0; silent < parts; silent++ {
+		reads := g.reads.Load()
 		select {
 		case <-done:
 			return result, err
 		case <-time.After(limit / parts):
+		}
+		if g.reads.Load() != reads {
+			silent = -1
 		}
 	}
 	g.overdue.Add(1)
@@ -55,9 +64,13 @@ func Within[T any](g *Guard, limit time.Duration, call func() (T, error)) (none 
 	return none, ErrStalled
 }
 
-// ReadAt is like r.ReadAt, with a limit for each megabyte, so that a drive which is only slow does not run out of time.
+// ReadAt is like r.ReadAt, with a limit for each piece, so that a drive which is only slow does not run out of time.
 func (g *Guard) ReadAt(limit time.Duration, r io.ReaderAt, p []byte, offset int64) (n int, _ error) {
-	for piece := range slices.Chunk(p, 1<<20) {
+	pieceBytes := 1 << 20
+	if g.Crowded {
+		pieceBytes = 128 << 10
+	}
+	for piece := range slices.Chunk(p, pieceBytes) {
 		at := offset + int64(n)
 		// A read that ends too late must not write into p.
 		var buffer []byte
@@ -70,6 +83,9 @@ func (g *Guard) ReadAt(limit time.Duration, r io.ReaderAt, p []byte, offset int6
 		n += copy(piece, buffer[:read])
 		if err != nil {
 			return n, err
+		}
+		if g.Crowded {
+			g.reads.Add(1)
 		}
 		select {
 		case g.Buffers <- buffer:

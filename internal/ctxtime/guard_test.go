@@ -36,3 +36,28 @@ func TestAGuardWaitsOnceAndRecovers(t *testing.T) {
 		}
 	})
 }
+
+// A slowFile takes as many seconds over a read as its offset says.
+type slowFile struct{}
+
+func (slowFile) ReadAt(p []byte, offset int64) (int, error) {
+	time.Sleep(time.Duration(offset) * time.Second)
+	return len(p), nil
+}
+
+func TestACrowdedDriveHasStalledOnlyIfNoReadReturns(t *testing.T) {
+	for otherReads, want := range map[int]error{100: nil, 20: ErrStalled} {
+		synctest.Test(t, func(t *testing.T) {
+			g := Guard{Crowded: true}
+			go func() {
+				for range otherReads {
+					g.ReadAt(30*time.Second, slowFile{}, make([]byte, 1), 1)
+				}
+			}()
+			if _, err := g.ReadAt(30*time.Second, slowFile{}, make([]byte, 1), 100); !errors.Is(err, want) {
+				t.Errorf("beside %d other reads, got %v", otherReads, err)
+			}
+			time.Sleep(time.Hour)
+		})
+	}
+}

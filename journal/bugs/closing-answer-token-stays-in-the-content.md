@@ -1,16 +1,14 @@
-# The token `</answer>` stayed in the content if words followed it
+# The token `</answer>` stays in the content if words follow it
 
-**Fixed.**
+**Open.** Nothing that the model wrote is lost.
 
 **Found by** a reading of the code, and then by a test.
 
-**How it showed.** The content was `Yes.</answer>\nIt has a lock.`
+**How it showed.** The content was `Yes.</answer> More.`
 
-**Cause.** The closing tag was markup only at the end of the content. That rule was made for plain text.
+**Cause.** The closing tag is markup only at the end of the content, or before a call. Elsewhere the model may be quoting it.
 
-**Fix.** Where the tag is a token, the last one closes the answer, and later words are a new paragraph. It is still a mention after a backtick, or after `<answer>` in the content, as for `</think>`. A stop string can name it.
-To take the first one would have cut an answer that explains the tag.
+**What was tried.** Commit 2692e0b0 took the last such token for markup. An outside test found two worse faults, so we undid it.
+A reply that was cut after `s.split("</answer>")` lost the tag from its code. And the words after the token had to be held until the reply ended, so a stop string among them did not stop the model.
 
-**Cost.** The words after such a token are sent only when the next one comes, or the reply ends.
-
-**Test.** `TestTheLastTokenThatClosesAnAnswerIsMarkup` and `TestTheTagThatClosesAnAnswerCanBeAStopString`.
+**Test.** `TestATokenThatClosesAnAnswerBeforeMoreWordsIsMarkup`, which is expected to fail.

@@ -8,7 +8,7 @@
 
 **Cause.** Only the store's reads of [files that were imported already](hung-import-hangs-the-chat.md) had a limit. Package `gguf` opened files by itself.
 
-**Fix.** It now uses the same guard and reader. Each look, open or megabyte has 30 s, and a sync has ten minutes. The error names the file, and a scan skips that drive and goes on.
+**Fix.** It now uses the same guard and reader. A look or an open has 30 s, and a sync has ten minutes. A read fails once no read of that file has returned for 30 s. Our first limit was for each read by itself, which failed `publish` with 16 readers on a drive of 700 kB/s. The error names the file, and a scan skips that drive and goes on.
 At first a folder's items shared one guard, and a hung mount point then hid the sound model beside it. A guard waits in four parts, so that Ctrl-Z does not use its time up.
 
 llama.cpp's own reads needed no change. A process that stalls ends itself after a minute, and a chat that has sent nothing moves to the next. With the drive stopped under a loaded model, the right reply came after 65 s.

@@ -10,7 +10,8 @@
 
 **Fix.** It also casts doubt on those that the present catalogue names as retired, unless the backup already had the version that would answer.
 To go by the backup's own catalogue would have missed a model that was both published and replaced since.
+At first we judged that by each version's own mark of doubt, and an outside test found that a second copy of the folder then ended the doubt. Those versions are now listed once, when the doubt begins.
 
-**Cost.** For a week after a restore, made-up examples are refused for a model that the backup lacked and that has ever been replaced. The first start spares one that the backup's catalogue already listed, so that a container which copies its folder at every start is not refused for ever.
+**Cost.** For a week after a restore, made-up examples are refused for a model that the backup lacked and that has ever been replaced. One that the backup's catalogue already listed is spared, so that a container which copies its folder at every start is not refused for ever.
 
 **Test.** `TestARestoreCastsDoubtOnAVersionThatTheBackupLacks`.

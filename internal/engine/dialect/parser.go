@@ -154,8 +154,6 @@ func (p *Parser) HeldTag() string {
 		return unmarked(p.dialect.think.end)
 	case p.section == inCalls && p.interrupted != inReasoning && p.dialect.hasOwnCallTags():
 		return unmarked(p.openingOfCalls())
-	case p.isWrapped && strings.HasPrefix(p.pending, p.dialect.wrapper.end):
-		return unmarked(p.dialect.wrapper.end)
 	}
 	return ""
 }
@@ -332,24 +330,14 @@ func (p *Parser) isMarkup(m mark, before, after string) (isMarkup, isSettled boo
 	case m.text == d.wrapper.end:
 		next := trimLeft(after)
 		opening := d.call.opening()
-		endsContent := next == "" || strings.HasPrefix(next, opening)
-		if endsContent || !hasToken(m.text) || p.mentionsEnd(d.wrapper, before) {
-			return endsContent, next == opening || !strings.HasPrefix(opening, next)
-		}
-		// Words may follow the answer, so the last such token closes it.
-		isLast := !strings.Contains(after, m.text)
-		return isLast, !isLast
+		return next == "" || strings.HasPrefix(next, opening), next == opening || !strings.HasPrefix(opening, next)
 	case m.to == afterUnopenedReasoning:
-		return !p.mentionsEnd(d.think, before), true
+		// Models write the token itself when they explain it, so failing every such reply would fail every answer on the subject.
+		content := string(p.content) + before
+		isMention := (strings.HasSuffix(content, "`") && !strings.HasSuffix(content, "```")) || strings.Contains(content, unmarked(d.think.open))
+		return !isMention, true
 	}
 	return true, true
-}
-
-// mentionsEnd reports whether the closing tag of a pair is only mentioned, given the pending text before it. Models write the
-// token itself when they explain it.
-func (p *Parser) mentionsEnd(tags pair, before string) bool {
-	content := string(p.content) + before
-	return (strings.HasSuffix(content, "`") && !strings.HasSuffix(content, "```")) || strings.Contains(content, unmarked(tags.open))
 }
 
 func (p *Parser) enter(next section) {

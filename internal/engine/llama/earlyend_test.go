@@ -56,14 +56,3 @@ func TestAReplyEndsAtOnceWithinWhatTheParserHolds(t *testing.T) {
 		})
 	}
 }
-
-func TestTheTagThatClosesAnAnswerCanBeAStopString(t *testing.T) {
-	t.Parallel()
-	const template = "{% for m in messages %}<think></think><answer>{{ m.content }}</answer>{% endfor %}assistant"
-	e := smallEngine(t, llamatest.Model{Template: template, Says: "<think>¦Hm.¦</think>¦<answer>¦Yes.¦</answer>¦ More¦ words."})
-	req := ask("Hi")
-	req.Stop = []string{"</answer>"}
-	if got, result := reply(t, e, req); got.Content != "Yes." || result.Stop != "</answer>" {
-		t.Errorf("got %+q and %+v", got, result)
-	}
-}

@@ -144,3 +144,18 @@ func TestATemplateGetsTheTokensThatItsFileNames(t *testing.T) {
 		t.Errorf("got %v and %v, want %v", got, err, want)
 	}
 }
+
+func TestEachNamedTokenComesFromItsOwnKey(t *testing.T) {
+	t.Parallel()
+	const template = "{{ messages[0].content }} {{ unk_token }}{{ pad_token }}{{ sep_token }}{{ cls_token }}{{ mask_token }}"
+	model := llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 1, Experts: 2, Template: template, BPE: true}
+	e := closing(t, llama.NewFile(onCPU(t), writeVariant(t, model, func(v *variant) {
+		for _, key := range []string{"unknown", "padding", "seperator", "cls", "mask"} {
+			v.set("tokenizer.ggml."+key+"_token_id", firstByteToken+uint32(key[0]))
+		}
+	})))
+	got, err := e.Tokenize(t.Context(), ask("Hi"))
+	if want := must(e.Tokenize(t.Context(), engine.Request{Prompt: "Hi upscm"})); err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %v and %v, want %v", got, err, want)
+	}
+}

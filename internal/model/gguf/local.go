@@ -52,7 +52,7 @@ func openLocal(path string) (Source, error) {
 			f.Close()
 			return nil, err
 		}
-		drive := &ctxtime.Guard{Buffers: make(chan []byte, runtime.NumCPU())}
+		drive := &ctxtime.Guard{Buffers: make(chan []byte, runtime.NumCPU()), Crowded: true}
 		return localFile{f, drive, info, durable.ChangeTimeNs(f)}, nil
 	})
 }

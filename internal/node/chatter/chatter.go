@@ -104,7 +104,7 @@ func New(ctx context.Context, cfg Config) *Chatter {
 		fingerprints: newFingerprints(filepath.Join(cfg.SwarmDir, swarmdir.Replies), cfg.Private, cfg.Log),
 		otherSwarms:  sync.OnceValue(func() map[string][]record { return readOtherSwarms(&c.cfg) }),
 	}
-	c.resolver.fingerprints.noticeGap(continuityOf(cfg.SwarmDir), cfg.Metadata.All())
+	c.resolver.fingerprints.noticeGap(continuityOf(cfg.SwarmDir), cfg.Metadata.All(), cfg.Metadata.CatalogAsOpened().Models...)
 	c.fetcher = &fetcher{Exchange: cfg.Exchange, cfg: &c.cfg, disk: c.disk}
 	c.prefetcher = pager.NewPrefetcher(c.fetcher, cfg.Trackers)
 	c.filler = pager.NewFiller(pager.FillerConfig{Exchange: c.fetcher, Store: cfg.Store})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
@@ -135,7 +136,7 @@ func (f *fingerprints) renewContinuityLocked() {
 }
 
 // noticeGap marks as unrecorded the versions that may have given replies which the record lacks. It must be called before the record is used.
-func (f *fingerprints) noticeGap(mark continuityMark, models []*manifest.Manifest) {
+func (f *fingerprints) noticeGap(mark continuityMark, models []*manifest.Manifest, listed ...catalog.Model) {
 	exists, isIntact := mark.check()
 	_, err := os.Stat(f.dir)
 	keptNoRecord := !exists && errors.Is(err, fs.ErrNotExist)
@@ -145,8 +146,14 @@ func (f *fingerprints) noticeGap(mark continuityMark, models []*manifest.Manifes
 		}
 	}
 	if exists && !isIntact {
-		f.foundGap = true
-		f.unrecorded.doubtUntil(absentVersions, time.Now().Add(gapDoubt))
+		var known []string
+		for _, m := range models {
+			known = append(known, inventory.VersionOf(m.Hash()))
+		}
+		for _, entry := range listed {
+			known = append(known, inventory.VersionOf(entry.Manifest))
+		}
+		f.unrecorded.doubtAbsent(known, time.Now().Add(gapDoubt))
 	}
 	if len(f.unrecorded.unsaved) > 0 {
 		return // The next start must find the gap again.
@@ -158,14 +165,11 @@ func (f *fingerprints) noticeGap(mark continuityMark, models []*manifest.Manifes
 }
 
 // refuseAbsentVersion returns an error if a conversation that would get the version m may have begun, during a gap, with one that
-// only the catalogue now names. If the folder had m before the gap, no earlier version can have been fetched since.
+// only the catalogue now names. If the folder knew of m before the gap, no earlier version can have been fetched since.
 func (r resolver) refuseAbsentVersion(m *manifest.Manifest, found verdict) error {
 	unrecorded := r.fingerprints.unrecorded
-	if !found.hasUnknownReply || !unrecorded.forgotten(absentVersions) || unrecorded.precededGap(inventory.VersionOf(m.Hash())) {
+	if !found.hasUnknownReply || !unrecorded.forgotten(absentVersions) || slices.Contains(unrecorded.known, inventory.VersionOf(m.Hash())) {
 		return nil
-	}
-	if _, wasListed := r.cfg.Metadata.CatalogAsOpened().Model(m.ID()); wasListed && r.fingerprints.foundGap {
-		return nil // A container may copy its folder at every start, so its doubt would never end.
 	}
 	for _, retired := range slices.Backward(r.cfg.Metadata.Catalog().Retired) {
 		if retired.Name == m.Name() && retired.Manifest != m.Hash() && !r.cfg.Metadata.Disowned(retired.Manifest) {

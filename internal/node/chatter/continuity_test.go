@@ -133,7 +133,12 @@ func TestARestoreCastsDoubtOnAVersionThatTheBackupLacks(t *testing.T) {
 	reply, old := answer(t, u.Chatter, "later", 0, talk("one"))
 	u.publishOther("later", 4)
 	u.cfg.DataDir = backup
-	for range 2 {
+	for _, copiedAgain := range []bool{false, false, true} {
+		if copiedAgain {
+			u.Close()
+			u.cfg.DataDir = t.TempDir()
+			must(0, os.CopyFS(u.cfg.DataDir, os.DirFS(backup)))(t)
+		}
 		u.restart()
 		fresh, newest := answer(t, u.Chatter, "later", 0, talk("two"))
 		answer(t, u.Chatter, "later", 0, talk("two", fresh, "go on"))

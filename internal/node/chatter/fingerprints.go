@@ -34,9 +34,7 @@ type fingerprints struct {
 	private bool
 	// unrecorded is what is saved instead. Its methods that write need mu.
 	unrecorded *unrecorded
-	// foundGap means that this start is the first since the record was restored or spoilt.
-	foundGap bool
-	log      *slog.Logger
+	log        *slog.Logger
 
 	// failed wakes keepSaving. It has room for one signal.
 	failed chan struct{}

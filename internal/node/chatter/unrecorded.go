@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -25,10 +26,16 @@ type unrecorded struct {
 	due map[string]bool
 	// unsaved lists the versions for which doubtUntil could write no file.
 	unsaved []string
+	// known lists the versions that the folder had, or listed, when its doubt about absentVersions began. A file beside dir has them.
+	known []string
 }
+
+const knownSuffix = "-known"
 
 func newUnrecorded(dir string) *unrecorded {
 	u := &unrecorded{dir: dir, due: make(map[string]bool)}
+	known, _ := os.ReadFile(dir + knownSuffix) // Without it, more is doubted.
+	u.known = strings.Fields(string(known))
 	entries, err := os.ReadDir(dir)
 	if !errors.Is(err, fs.ErrNotExist) {
 		u.listErr = err
@@ -52,12 +59,6 @@ func (u *unrecorded) forgotten(version string) bool {
 		return time.Now().Before(end)
 	}
 	return !errors.Is(err, fs.ErrNotExist)
-}
-
-// precededGap reports whether a version is known to have been here when a gap was found.
-func (u *unrecorded) precededGap(version string) bool {
-	info, err := os.Stat(filepath.Join(u.dir, version))
-	return slices.Contains(u.unsaved, version) || (err == nil && info.Size() > 0)
 }
 
 // doubtUntil makes a version count as forgotten until a given time. It must be called before any chat.
@@ -89,4 +90,13 @@ func (u *unrecorded) save() error {
 		delete(u.due, version)
 	}
 	return nil
+}
+
+// doubtAbsent is doubtUntil for absentVersions. A gap that is found during an earlier one's doubt leaves the known versions as they were.
+func (u *unrecorded) doubtAbsent(known []string, end time.Time) {
+	if !u.forgotten(absentVersions) {
+		u.known = known
+		_ = durable.WriteFile(u.dir+knownSuffix, []byte(strings.Join(known, "\n")), 0o600) // Without it, more is doubted.
+	}
+	u.doubtUntil(absentVersions, end)
 }
