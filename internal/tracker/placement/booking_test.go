@@ -225,3 +225,78 @@ func TestALastCopyDoesNotWaitLongForTheDonorsThatAreBookedForIt(t *testing.T) {
 		}
 	}
 }
+
+// Two of the donors that stay have most of the room.
+func TestATrackerThatIsNotFollowedFinishesARepairThatFits(t *testing.T) {
+	var stranded []uint64
+	fitted := 0
+	for seed := range uint64(50) {
+		w := newWorld(t, seed)
+		w.planner.Policy.KeepsSurplus = true
+		donors := w.donors(7, 50, dialable)
+		w.publish(100)
+		w.settle()
+		w.followAnother(donors...)
+		w.Leave(donors[5])
+		w.Leave(donors[6])
+		for i, room := range []int64{60, 60, 8, 8, 8} {
+			donors[i].DiskBytes += room*sliceBytes - donors[i].FreeBytes
+			donors[i].FreeBytes = room * sliceBytes
+		}
+		if !w.repairFits() {
+			continue
+		}
+		fitted++
+		if w.obeyRescues(60); w.shortfall() != nil {
+			stranded = append(stranded, seed)
+		}
+	}
+	if len(stranded) > 0 || fitted == 0 {
+		t.Errorf("%d of %d swarms leave room stranded, with seeds %v", len(stranded), fitted, stranded)
+	}
+}
+
+func TestRoomThatAnIdleStrangerClaimsHoldsUpNoNeglectedRepair(t *testing.T) {
+	for seed := range uint64(50) {
+		w := newWorld(t, seed)
+		w.planner.Policy.KeepsSurplus = true
+		holders := w.donors(3, 60, dialable)
+		w.publish(60)
+		w.settle()
+		w.Leave(holders[0])
+		w.donors(2, 30, dialable)
+		stranger := w.donors(1, 1+4*int(seed), dialable)[0]
+		w.followAnother(w.Donors()...)
+		for range 15 + 20 { // The tracker steps in after 15 s, and the stranger is late 9 s after that.
+			w.obey(slices.DeleteFunc(w.plan(), func(o placement.Order) bool { return o.Donor == stranger }))
+			w.pass(time.Second)
+		}
+		if err := w.shortfall(); err != nil {
+			t.Fatalf("with seed %d, %v", seed, err)
+		}
+	}
+}
+
+// The first model's repairs are all booked on the slow donor, since the second's fit only on the small one.
+func TestNeglectedRepairsThatAreBookedOnASlowDonorHoldUpNoOthers(t *testing.T) {
+	w := newWorld(t, 1)
+	w.planner.Policy.KeepsSurplus = true
+	first, second := w.publish(100), w.publish(100)
+	donors := w.donors(4, 200, dialable)
+	slow, dying := donors[0], donors[1]
+	for i := range wire.Floor {
+		w.tell(donors[i+1], wire.News{Model: first.Name, Held: first.All()})
+		w.tell(donors[i], wire.News{Model: second.Name, Held: second.All()})
+	}
+	donors[3].FreeBytes = 0
+	small := w.donors(1, 100, dialable)[0]
+	w.Leave(dying)
+	w.followAnother(w.Donors()...)
+	for range 20 {
+		w.obey(slices.DeleteFunc(w.plan(), func(o placement.Order) bool { return o.Donor == slow }))
+		w.pass(time.Second)
+	}
+	if small.Claims() <= len(slow.Tasks()) {
+		t.Errorf("the small donor has fetched %d slices, while the slow one is on its first %d", small.Claims(), len(slow.Tasks()))
+	}
+}

@@ -39,11 +39,7 @@ func (r *round) survey() {
 			if r.pool.Copies(s) < r.floor && r.foreign.waitedTooLong(r.pool, s, r.now) {
 				s.DistrustForeign()
 			}
-			if missing := r.floor - r.pool.Copies(s); missing > 0 {
-				r.missingBytes += int64(missing) * s.Bytes()
-				r.largestMissingBytes = max(r.largestMissingBytes, s.Bytes())
-				r.smallestMissingBytes = min(cmp.Or(r.smallestMissingBytes, s.Bytes()), s.Bytes())
-			}
+			r.noteMissing(s)
 			r.noteSurplus(s)
 			r.noteNew(s)
 			if priority, wanted := r.priority(s); wanted {
@@ -68,6 +64,14 @@ func (r *round) measureSurplus() {
 		for i := range m.Slices {
 			r.noteSurplus(&m.Slices[i])
 		}
+	}
+}
+
+func (r *round) noteMissing(s *index.Slice) {
+	if missing := r.floor - r.pool.Copies(s); missing > 0 {
+		r.missingBytes += int64(missing) * s.Bytes()
+		r.largestMissingBytes = max(r.largestMissingBytes, s.Bytes())
+		r.smallestMissingBytes = min(cmp.Or(r.smallestMissingBytes, s.Bytes()), s.Bytes())
 	}
 }
 

@@ -60,7 +60,14 @@ func (p *Planner) rescue(x *index.Index, now time.Time) []Order {
 		busy := func(t *index.Task) bool { return t.Foreign && !t.Overdue && !onlyOnWeb(t.Slice) }
 		return !d.Following && !slices.ContainsFunc(d.Tasks(), busy)
 	})
-	if !r.keepsAll && len(r.takers.all) > 0 {
+	switch {
+	case len(r.takers.all) == 0:
+	case r.keepsAll:
+		for _, s := range r.short() {
+			r.noteMissing(s)
+		}
+		r.booksRoom = r.mayStrandRoom(unreservedBytes)
+	default:
 		r.measureSurplus()
 	}
 	neglected, rescuing := r.neglected()
@@ -80,7 +87,12 @@ func (p *Planner) rescue(x *index.Index, now time.Time) []Order {
 	return r.orders
 }
 
+// placeAll orders a copy of each of some slices, the scarcest first.
 func (r *round) placeAll(queue []*index.Slice) {
+	if r.booksRoom { // Otherwise each round could end on the same slices, which are booked on a busy donor.
+		r.rng.Shuffle(len(queue), func(i, j int) { queue[i], queue[j] = queue[j], queue[i] })
+	}
+	slices.SortFunc(queue, func(a, b *index.Slice) int { return r.pool.Copies(a) - r.pool.Copies(b) })
 	misses := 0
 	for _, s := range queue {
 		first := len(r.orders)
@@ -171,8 +183,8 @@ func (r *round) rescueTrials() {
 	}
 }
 
-// neglected returns the slices that lack a copy, that nobody is fetching, and that one of the round's donors could take, the
-// scarcest first. It also reports whether this tracker's earlier orders to donors that do not follow it are still under way, as a
+// neglected returns the slices that lack a copy, that nobody is fetching, and that one of the round's donors could take.
+// It also reports whether this tracker's earlier orders to donors that do not follow it are still under way, as a
 // trial is until its audits have been passed.
 func (r *round) neglected() (neglected []*index.Slice, rescuing bool) {
 	ours := func(t *index.Task) bool { return !t.Foreign }
@@ -201,6 +213,5 @@ func (r *round) neglected() (neglected []*index.Slice, rescuing bool) {
 	}
 	// The leader may be keeping the room for needier slices.
 	neglected = slices.DeleteFunc(neglected, func(s *index.Slice) bool { return !r.lostCopy(s) && r.pool.Copies(s) > fewest })
-	slices.SortFunc(neglected, func(a, b *index.Slice) int { return r.pool.Copies(a) - r.pool.Copies(b) })
 	return neglected, rescuing
 }
