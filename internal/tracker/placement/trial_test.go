@@ -1,10 +1,13 @@
 package placement_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -126,5 +129,53 @@ func TestATinyDonorIsTriedOnASpareCopyIfNoMissingOneNeedsItsRoom(t *testing.T) {
 		if w.obey(w.plan()); !tiny.Delivered() {
 			t.Errorf("it has no trial beside a missing slice that %s", name)
 		}
+	}
+}
+
+// newFullWorldWithNoSource returns a world of three full donors, and a second model that nobody has.
+func newFullWorldWithNoSource(t *testing.T) (*world, indextest.Model) {
+	w := newWorld(t, 1)
+	w.planner.Policy.KeepsSurplus = true
+	w.donors(3, 20, dialable)
+	w.publish(20)
+	w.settle()
+	m := w.publish(4)
+	w.tell(w.seed, wire.News{Model: m.Name, Dropped: m.All()})
+	return w, m
+}
+
+// obeyWithTrials runs for a minute, and establishes each donor that has done its trial.
+func (w *world) obeyWithTrials() {
+	for range 60 {
+		w.obey(w.plan())
+		for _, p := range w.Donors() {
+			if p.Delivered() {
+				w.SetProbation(p, false)
+			}
+		}
+		w.pass(time.Second)
+	}
+}
+
+func TestATinyDonorIsTriedInAFullSwarmWhileASliceHasNoSource(t *testing.T) {
+	w, _ := newFullWorldWithNoSource(t)
+	tiny := w.donors(1, 1, dialable)[0]
+	w.SetProbation(tiny, true)
+	var err error
+	if w.obeyWithTrials(); tiny.OnProbation() {
+		err = errors.New("it has had no trial")
+	}
+	knownbug.Shows(t, "tiny-donor-gets-no-trial", err, "no trial")
+}
+
+func TestTinyDonorsThatJoinWhileTheSeedIsAwayKeepTheirRoomForItsModel(t *testing.T) {
+	w, m := newFullWorldWithNoSource(t)
+	for range wire.Floor * m.Slices {
+		w.SetProbation(w.donors(1, 1, dialable)[0], true)
+		w.obeyWithTrials()
+	}
+	w.tell(w.seed, wire.News{Model: m.Name, Held: m.All()})
+	if w.obeyWithTrials(); w.status(1).MinCopies < wire.Floor {
+		t.Errorf("with the seed back, its slices by copies are %v", w.status(1).ByCopies)
 	}
 }
