@@ -282,6 +282,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [9.12-rare-slice-with-no-tracker-or-seed](bugs/9.12-rare-slice-with-no-tracker-or-seed.md): With neither a tracker nor a seed, a chat in a swarm of thousands can miss a rare slice whose holder is alive.
 - [9.14-gpu-guard-not-run-again](bugs/9.14-gpu-guard-not-run-again.md): The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
+- [closing-answer-token-stays-in-the-content](bugs/closing-answer-token-stays-in-the-content.md): The token `</answer>` stays in the content if words follow it.
 - [cut-doubtful-quotation-makes-the-call](bugs/cut-doubtful-quotation-makes-the-call.md): A limit that cuts a quotation with a doubtful opening makes its call.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
@@ -290,6 +291,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [refused-change-from-a-spare-stops-a-model](bugs/refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model until `catch-up`.
 - [refused-change-stops-a-model-at-the-second-tracker](bugs/refused-change-stops-a-model-at-the-second-tracker.md): A change that the swarm has refused stops a model at the second tracker.
 - [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle or slow donor, or a tracker that lies.
+- [tiny-donor-gets-no-trial](bugs/tiny-donor-gets-no-trial.md): In a full swarm, a donor with room for one slice gets no trial while a missing slice has no source.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
 - [wiped-chatter-changes-a-conversations-version](bugs/wiped-chatter-changes-a-conversations-version.md): After a chatter loses its disk, an API conversation goes on with another version.
 
@@ -570,7 +572,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [child-is-another-program](bugs/child-is-another-program.md): After the program's file was replaced or deleted, a running node could not start llama.cpp.
 - [cleaned-cache-stops-offline-chats](bugs/cleaned-cache-stops-offline-chats.md): Cleaning the user's cache folder stopped offline chats with real models.
 - [cleared-setting-skips-defaults](bugs/cleared-setting-skips-defaults.md): Clearing a saved limit left the packaged service with none until its restart.
-- [closing-answer-token-stays-in-the-content](bugs/closing-answer-token-stays-in-the-content.md): The token `</answer>` stayed in the content if words followed it.
 - [closing-tag-in-a-code-block-ends-the-answer](bugs/closing-tag-in-a-code-block-ends-the-answer.md): A closing tag within an enclosed answer was taken for the answer's end.
 - [commands-hear-only-four-rivals](bugs/commands-hear-only-four-rivals.md): The operator's commands heard of only four rivals.
 - [commands-ignore-offline](bugs/commands-ignore-offline.md): `status`, `doctor` and the operator's commands sent packets while traffic was stopped.
@@ -756,6 +757,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [heir-restart-skips-hand-over](bugs/heir-restart-skips-hand-over.md): `leave` stopped handing on if the donors that were taking its slices were restarted cleanly, or paused.
 - [history-loses-a-message-and-its-indentation](bugs/history-loses-a-message-and-its-indentation.md): `history` lost the message after a torn line, and every message's leading spaces.
 - [history-outlasts-going-private](bugs/history-outlasts-going-private.md): An open conversation went on saving its history after the machine had become private.
+- [holders-throttled-udp-fails-a-chat](bugs/holders-throttled-udp-fails-a-chat.md): The last try through a relay failed if it was the holder's UDP that was throttled.
 - [honest-donors-waits-only-grow](bugs/honest-donors-waits-only-grow.md): An honest donor's wait after a failed audit only ever grew.
 - [host-forgets-an-advertised-address](bugs/host-forgets-an-advertised-address.md): `host` replaced a seed's advertised address that was beside another tracker's.
 - [host-sends-twice-its-max-upload](bugs/host-sends-twice-its-max-upload.md): `host` sent over twice its `--max-upload`.
@@ -1062,7 +1064,9 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [paused-donor-hides-anothers-import](bugs/paused-donor-hides-anothers-import.md): A paused donor kept a running one from serving the file that both had imported.
 - [paused-force-deletes-last-copies](bugs/paused-force-deletes-last-copies.md): `config disk --force` on a paused donor deleted last copies, and kept spare ones.
 - [paused-node-answers-packets](bugs/paused-node-answers-packets.md): A paused node still answered UDP packets, and went on with the dials that it had begun.
+- [paused-node-goes-on-dialling-a-web-server](bugs/paused-node-goes-on-dialling-a-web-server.md): A paused node went on dialling a model's web server.
 - [paused-node-goes-on-with-a-handshake](bugs/paused-node-goes-on-with-a-handshake.md): A paused node went on with a half-done QUIC handshake.
+- [paused-node-repeats-tcp-data](bugs/paused-node-repeats-tcp-data.md): A paused node went on repeating TCP data to a silent peer.
 - [paused-seed-gets-unserved-model-announced](bugs/paused-seed-gets-unserved-model-announced.md): While the seed was paused, `invite` or `ban` announced a waiting `publish`, and new chats failed.
 - [paused-share-moves-the-seed](bugs/paused-share-moves-the-seed.md): A `share` with a given address that started while paused listed its seed at another port.
 - [paused-share-opens-ports-at-start](bugs/paused-share-opens-ports-at-start.md): A paused `share` that was started again opened its ports on the router, and only then closed them.
@@ -1085,6 +1089,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [private-run-fetches-from-a-housemate](bugs/private-run-fetches-from-a-housemate.md): `run --private` fetched from a housemate's donor that had a forwarded port.
 - [processes-each-take-the-whole-max-download](bugs/processes-each-take-the-whole-max-download.md): Separate processes on one data folder each took the whole `max-download`.
 - [processes-each-take-the-whole-max-upload](bugs/processes-each-take-the-whole-max-upload.md): Separate processes on one data folder each took the whole `max-upload`.
+- [proofs-pass-max-upload](bugs/proofs-pass-max-upload.md): A donor's proofs bypassed its `max-upload`.
 - [proxy-hides-why-plain-http-fails](bugs/proxy-hides-why-plain-http-fails.md): Behind `HTTP_PROXY`, a site that needs its name failed with a bare 404.
 - [prune-after-rollback-deletes-model](bugs/prune-after-rollback-deletes-model.md): `rm --withdrawn` deleted a version that the operator had listed again.
 - [prune-frees-nothing-in-two-swarms](bugs/prune-frees-nothing-in-two-swarms.md): `rm --withdrawn` could not free a model that two swarms had both withdrawn.
@@ -1095,6 +1100,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [publish-signs-a-damaged-download](bugs/publish-signs-a-damaged-download.md): One damaged answer while `publish hf:` read a model was signed.
 - [publish-signs-the-operators-own-mirror](bugs/publish-signs-the-operators-own-mirror.md): `publish` signed a web address that every volunteer had to refuse.
 - [publish-through-linked-folder](bugs/publish-through-linked-folder.md): In a folder that was entered through a symbolic link, `publish ../m.gguf` signed another file.
+- [publishing-a-url-bursts-past-max-download](bugs/publishing-a-url-bursts-past-max-download.md): `publish URL` took several times `max-download` for many seconds.
 - [pull-all-without-engine](bugs/pull-all-without-engine.md): `pull --all` said nothing of a missing llama.cpp, so no chat then worked offline.
 - [pull-beside-donor-evicts-and-fails](bugs/pull-beside-donor-evicts-and-fails.md): A pull that could not fit beside files shared with the donor evicted other models, and failed.
 - [pull-beside-rm](bugs/pull-beside-rm.md): `pull --all` succeeded with half of a model if `rm` ran meanwhile.
@@ -1285,6 +1291,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [second-terminal-loses-its-chatter](bugs/second-terminal-loses-its-chatter.md): A second terminal's conversation failed with no remedy once the first had left.
 - [second-tracker-fills-disks-and-stops-repair](bugs/second-tracker-fills-disks-and-stops-repair.md): A lying tracker that no donor followed filled every disk with needless copies, and so stopped repair for good.
 - [second-tracker-hands-out-what-it-knows-is-replaced](bugs/second-tracker-hands-out-what-it-knows-is-replaced.md): A second tracker that took a restored server's catalogue handed out what it knew was replaced.
+- [second-tracker-strands-the-last-room](bugs/second-tracker-strands-the-last-room.md): Behind a tracker that ordered nothing, a repair that fitted was never finished.
 - [seed-announces-a-version-whose-file-is-away](bugs/seed-announces-a-version-whose-file-is-away.md): The seed announced a replacement whose file it could not open, and new chats then failed.
 - [seed-drops-the-version-that-the-swarm-keeps](bugs/seed-drops-the-version-that-the-swarm-keeps.md): While a replacement waited for its file, the seed stopped serving the earlier version.
 - [seed-hears-only-one-rival](bugs/seed-hears-only-one-rival.md): The seed heard of only one rival.
@@ -1443,7 +1450,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [throttled-udp-fails-chat-though-tcp-works](bugs/throttled-udp-fails-chat-though-tcp-works.md): A chat failed on a network that throttles UDP, although TCP ran at full speed.
 - [tie-between-versions-changes-version](bugs/tie-between-versions-changes-version.md): A trimmed conversation changed version if another had begun with its first exchange.
 - [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
-- [tiny-donor-gets-no-trial](bugs/tiny-donor-gets-no-trial.md): A donor with room for one slice got no trial while any copy was missing.
 - [tiny-temperature-gives-nonsense](bugs/tiny-temperature-gives-nonsense.md): A temperature of 1e-45 gave nonsense, with status 200.
 - [tool-named-think-is-garbled](bugs/tool-named-think-is-garbled.md): A tool named `think` reaches the model with stray bytes before its name.
 - [tool-runner-refused](bugs/tool-runner-refused.md): The agent loop of Anthropic's package failed at its first request.

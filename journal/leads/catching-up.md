@@ -3,13 +3,10 @@
 ## Seen, with no script
 
 - `catch-up --keep-release NAME` exits 0 and takes the release back, if the other side used `withdraw --staged`. It says so, but the flag's help and the upgrade step make no exception.
-- After a theft and `enrol --present`, `invite --revoke NAME` and then `enrol --remove NAME` now exits 1, in a folder that was never restored. No upgrade step says so.
 - With a waiting release and a theft since the backup, a plain `catch-up` is refused, `--dry-run` too. `--keep swarm` works.
-- Since bans and revocations have a nonce, no test of `publish` fails if `areIn` or `readmits` is taken out of `hasOwnChanges`. Repeating `TrustEveryone(false)` alone in a restored folder catches the first.
 
 ## From reading only
 
-- No upgrade step says that `catch-up` exits 1 beside a revived key, or that `rotate-key --stolen` refuses beside a spare catalogue that is ahead.
 - `--keep-release` and `--undo-release` are ignored in silence with `--keep mine` or `swarm`, and for a name that is not disputed.
 - The question about a release leaves out a `--keep both` that was given, so its command should fail for a retired key's side.
 - A second seed with no address of its own inherits the first one's, so a rival's removal of it should not be heeded.

@@ -10,9 +10,6 @@
 - A holder whose UDP was throttled from its start served a chat within 6 s.
 
 ## Leads
-- Seen: a real `</answer>` stays in the content if the answer ends in inline code and words follow.
-- Seen: the stop string "\n\n" matches the paragraph break that the parser itself puts in place of `</answer>`.
-- No test notices if `unk_token`, `sep_token`, `cls_token` or `mask_token` is read from the wrong key, and so is silently empty.
 - By reading: four cancelled chats amid ordinary steps of one schema may have a fifth told to "simplify the schema".
 - By reading: abandoned steps are counted before the prompt is read, so with `--parallel 16` one burst can still reach the limit.
 - By reading: a tracker ends a circuit after two minutes, so a throttled chat may lose a minute in every three, and not every ten as the journal says.
