@@ -18,7 +18,7 @@ import time
 import kit
 import load
 from kit import net, user
-from load import SEED, calm, note, over, thread
+from load import SEED, note, over, thread
 
 
 class Run(load.Run):
@@ -183,7 +183,7 @@ class Run(load.Run):
             t.join()
 
     def alone(self):
-        for n, path, version in self.moved + [(n, *x) for n in self.all for x in n.imported]:
+        for n, path, version in self.moved + [(owner, *x) for owner in self.all for x in owner.imported]:
             note("own file", node=n.name, path=path, version=version, sha=os.path.exists(path) and kit.sha(path))
         for n in self.all:
             found = subprocess.run(["grep", "-rlF", "--exclude-dir=slices", "--exclude-dir=contexts", "-e", "kestrels hover", "-e", "say more of Moses", n.dir, n.log], capture_output=True, text=True).stdout.split()
