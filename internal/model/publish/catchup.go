@@ -87,7 +87,8 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		if keep == Swarms {
 			d.precautions = precautions{RevokedDonors: d.precautions.RevokedDonors}
 		}
-		hasOwnChanges := !descends || released || !d.precautions.areIn(ahead[0].Catalog)
+		readmits := len(d.readmitted(ahead[0].Access, base.Access, ahead[0].Access)) > 0
+		hasOwnChanges := !descends || released || readmits || !d.precautions.areIn(ahead[0].Catalog)
 		merelyBehind := keep != Mine && len(ahead) == 1 && !hasOwnChanges
 		if merelyBehind {
 			d.Catalog = ahead[0].Catalog
@@ -203,7 +204,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		}
 		var parted catalog.Catalog
 		if found {
-			base = withUndoneReleases(base, joined, theirs.Catalog)
+			base = d.folder.withUndoneReleases(base, joined, theirs.Catalog)
 			base, theirs.Catalog = d.folder.withRetiredAtFork(base, joined, theirs.Catalog)
 			parted = base
 			if len(base.Thefts) > 0 {

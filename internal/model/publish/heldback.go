@@ -53,15 +53,25 @@ func awaits(interim catalog.Catalog, h manifest.Hash) bool {
 
 // withUndoneReleases returns the catalogue at a fork with the versions released that it was waiting for, that ours lists, and that
 // theirs has retired since. Such a release came before the fork, so it is theirs that has changed the model, even by going back.
-func withUndoneReleases(base, ours, theirs catalog.Catalog) catalog.Catalog {
+// A version that had been retired before the fork is left alone, since withRetired may have put it in their list again.
+func (f *Folder) withUndoneReleases(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	base.Models = slices.Clone(base.Models)
 	for i, served := range base.Models {
 		own, _ := ours.Named(served.Name)
-		if _, undone := theirs.RetiredVersion(own.Manifest); undone && awaits(base, own.Manifest) {
+		if _, undone := theirs.RetiredVersion(own.Manifest); undone && awaits(base, own.Manifest) && !f.wasEverRetired(base, own.Manifest) {
 			base.Models[i] = own
 		}
 	}
 	return base
+}
+
+// wasEverRetired reports whether c, or one of its ancestors that the history has, calls a version retired.
+func (f *Folder) wasEverRetired(c catalog.Catalog, version manifest.Hash) bool {
+	return slices.ContainsFunc(c.Lineage(), func(stamp catalog.Stamp) bool {
+		ancestor, _ := f.earlier(c, stamp)
+		_, retired := ancestor.RetiredVersion(version)
+		return retired
+	})
 }
 
 // noteHeldBack tells the operator of each version that one of the copies waits for, and that the draft has not released.

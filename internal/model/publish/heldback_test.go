@@ -96,3 +96,17 @@ func TestAWaitingReleaseThatWasLaterTakenBackDoesNotOutlastTheNextCatchUp(t *tes
 		wantVersions(t, restored, first, manifest.Hash{})
 	}
 }
+
+// The interim catalogue lists no retired version, so the spare's change makes up a list, which has the awaited one.
+func TestAWaitingRollbackOutlastsAnUnrelatedChangeInASpare(t *testing.T) {
+	f := newFolder(t)
+	first := publishTiny(t, f, "m", 1)
+	publishTiny(t, f, "m", 2)
+	tracker, spare := backUp(t, f), backUp(t, f)
+	publishTiny(t, f, "m", 1)
+	sendInterim(t, f, tracker)
+	must(hearing(spare, tracker).CatchUp(Unchosen, false))
+	check(t, spare.Ban(nil, networks("10.0.0.0/8")))
+	must(hearing(f, spare).CatchUp(Unchosen, false))
+	wantVersions(t, f, first, manifest.Hash{})
+}

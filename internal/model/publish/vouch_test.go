@@ -177,6 +177,19 @@ func TestADonorThatBothSidesHaveRevokedDoesNotReturnByTheSwarmsInvite(t *testing
 	}
 }
 
+func TestARevocationThatWasRepeatedWithNoNonceOutlastsCatchingUp(t *testing.T) {
+	swarm := newPublicFolder(t)
+	donor := wire.PeerID{7}
+	check(t, swarm.Vouch(donor))
+	f := backUp(t, swarm)
+	check(t, f.Revoke(vouchName(donor)))
+	must(hearing(swarm, f).CatchUp(Unchosen, false)) // So both have the same bytes, as if each had signed them.
+	returned := must(swarm.Enrol("alice"))
+	if must(hearing(f, swarm).CatchUp(Unchosen, false)); admits(f, donor, returned) {
+		t.Error("the donor is back")
+	}
+}
+
 func TestRevokingANameThatMayHaveBeenUsedAgainFails(t *testing.T) {
 	swarm := newPublicFolder(t)
 	must(swarm.Enrol("alice"))
