@@ -172,6 +172,7 @@ func TestSeedIsNoWitness(t *testing.T) {
 func TestEveryoneEvictingAtOnceLeavesTheFloor(t *testing.T) {
 	t.Parallel()
 	_, m, donors := full(t, 6)
+	leaveNoRoom(m, donors)
 	for i := range m.Len() {
 		var evicting sync.WaitGroup
 		for _, d := range donors {
@@ -216,6 +217,7 @@ func TestACopyForAnEarlierSwarmIsNotEvictedOnThisSwarmsWord(t *testing.T) {
 func TestAPinnedCopyOfLowerRankLetsAnotherBeEvicted(t *testing.T) {
 	t.Parallel()
 	_, m, donors := full(t, 4)
+	leaveNoRoom(m, donors)
 	for i, cfg := range []donor.Config{{Mirrors: m.Contains}, {OfOtherSwarm: m.Contains}} {
 		r := ranked(m.Slice(i), donors)
 		twin(t, r[3], cfg)
