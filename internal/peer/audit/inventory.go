@@ -17,8 +17,11 @@ import (
 const (
 	// inventoryBatch is how many slices one message lists at most, which keeps it within wire.MaxPeerFieldBytes.
 	inventoryBatch = 8192
-	// inventorySamples is how many samples one answer counts as, against the asker's limit.
-	inventorySamples = 4
+	// An answer costs the asker's subnet one unit, and one more for each inventoryUnit slices of the version. Donors that shrink
+	// together ask each other many times, and may share a subnet.
+	inventoryUnit      = 256
+	inventoryUnitsPerS = 128
+	inventoryBurst     = 4096
 	// undecidedVersion is the first version of the protocol whose donors send the second list, and say that they are busy only if they are.
 	undecidedVersion = 13
 )
@@ -84,13 +87,16 @@ func readIndexes(r *wire.Reader, m *manifest.Manifest) (indexes []uint32, _ erro
 
 // inventory answers AskInventory. Only a donor does, since what a chatter holds tells of its owner's chats.
 func (p *prover) inventory(from network.Conn, model manifest.ModelID) (messages []wire.Message) {
-	if stays := p.node.Stays(); !stays || !p.samples.Allow(from.Subnet()) {
+	if stays := p.node.Stays(); !stays || !p.inventories.Allow(from.Subnet()) {
 		return []wire.Message{&wire.Refuse{Busy: stays}}
 	}
-	p.samples.Charge(from.Subnet(), inventorySamples-1)
 	var kept, undecided []uint32
 	for _, m := range p.meta.All() { // The asker may be the first to have heard that the version is retired.
-		for i := 0; m.ID() == model && i < m.Len(); i++ {
+		if m.ID() != model {
+			continue
+		}
+		p.inventories.Charge(from.Subnet(), m.Len()/inventoryUnit)
+		for i := range m.Len() {
 			hash := m.Slice(i).Hash
 			switch marked := p.node.Deleting(hash); { // The mark is read first, as in keeps.
 			case !p.holdings.Durable(hash):

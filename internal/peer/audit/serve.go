@@ -58,6 +58,8 @@ type prover struct {
 	holdings store.Reader
 	node     Node
 	samples  *network.SubnetLimiter
+	// inventories is the allowance for AskInventory, in units of inventoryUnit.
+	inventories *network.SubnetLimiter
 	// allowances are spent in turn. The second is only for those whom the operator trusts.
 	allowances []allowance
 	readers    chan struct{}
@@ -73,9 +75,10 @@ func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, node
 	}
 	p := &prover{
 		meta: meta, holdings: holdings, node: node,
-		samples:    network.NewSubnetLimiter(samplesPerS, sampleBurst),
-		allowances: []allowance{smallAllowance(), trustedAllowance(node.Upload)},
-		readers:    make(chan struct{}, maxReaders),
+		samples:     network.NewSubnetLimiter(samplesPerS, sampleBurst),
+		inventories: network.NewSubnetLimiter(inventoryUnitsPerS, inventoryBurst),
+		allowances:  []allowance{smallAllowance(), trustedAllowance(node.Upload)},
+		readers:     make(chan struct{}, maxReaders),
 	}
 	if host.Self().Role == wire.Seed {
 		p.allowances[0] = seedsAllowance(node.Upload)

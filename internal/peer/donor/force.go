@@ -20,8 +20,6 @@ const (
 	forceLookupTimeout = 3 * time.Second
 	// forcePatience takes its place in a second try, if the first has found too few slices that are safe to delete.
 	forcePatience = 20 * time.Second
-	// forceSearchTimeout is how long it looks for an anchor's proofs of retired slices.
-	forceSearchTimeout = 5 * time.Second
 	// forceWatchEvery is how often it looks whether the node has been paused.
 	forceWatchEvery = 5 * time.Millisecond
 	// minSettlePause is added to the time of a pass, to bound the random pause after it. Two donors that mark the same slice at one
@@ -56,7 +54,7 @@ func (d *Donor) Force(ctx context.Context, capBytes int64) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	f := &forcing{
-		donor: d, capBytes: capBytes, stop: stop, unmark: func() {},
+		donor: d, capBytes: capBytes, stop: stop, found: &survey{donor: d, asked: make(roster)}, unmark: func() {},
 		refused: make(map[manifest.Hash]bool), flawed: make(map[manifest.ModelID]bool),
 	}
 	defer f.mark(nil)
@@ -67,7 +65,6 @@ func (d *Donor) Force(ctx context.Context, capBytes int64) error {
 			}
 		})
 		f.mark(d.cfg.Store.List())
-		d.makeWayBriefly(ctx)
 		f.explore(ctx)
 		f.settle(ctx)
 	}
@@ -102,7 +99,7 @@ func (f *forcing) explore(ctx context.Context) {
 			return false
 		}
 		premature = d.trackerIsCatchingUp()
-		f.found = d.survey(ctx, d.cfg.Store.ListWithQuarantined(), patience)
+		f.found.take(ctx, d.cfg.Store.ListWithQuarantined(), patience)
 		premature = premature || d.trackerIsCatchingUp()
 		f.deleteSafely(ctx, patience)
 		return premature
@@ -132,7 +129,7 @@ func (f *forcing) settle(ctx context.Context) {
 		f.mark(marks)
 		ctxtime.Sleep(ctx, pause)
 		asked := time.Now()
-		f.found.hear(d.askInventories(ctx, f.found.answered, forcePatience))
+		f.found.askAgain(ctx)
 		pause = rand.N(minSettlePause + min(time.Since(asked), forceLookupTimeout))
 		f.delete(ctx, f.settlement.Spare(f.order(), d.forcedBytes()))
 	}
@@ -220,14 +217,4 @@ func (f *forcing) deleteSafely(ctx context.Context, patience time.Duration) {
 		}
 		f.delete(ctx, needNoProof)
 	}
-}
-
-// makeWayBriefly is like makeWay, but returns after forceSearchTimeout, even if another search is holding it up.
-func (d *Donor) makeWayBriefly(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, forceSearchTimeout)
-	go func() {
-		defer cancel()
-		d.makeWay(ctx)
-	}()
-	<-ctx.Done()
 }

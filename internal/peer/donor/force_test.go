@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -248,5 +249,69 @@ func TestAForcedCapAsksUnenrolledDonorsThemselves(t *testing.T) {
 			must(t, donor.Force(t.Context(), d))
 			wantOnly(t, files, sole, shared)
 		})
+	}
+}
+
+func TestAForcedCapRemembersAHolderThatFallsSilent(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Pointer[func()]
+	old, donors := halfSpare(t, func(r store.Reader) store.Reader { return watchedStore{r, &asked} })
+	forced, files := twin(t, donors[0], donor.Config{})
+	files.Room.SetLimits(old.Bytes()-int64(old.Len()/2)*trackertest.SliceBytes, 0)
+	var listed atomic.Int64
+	asked.Store(new(func() {
+		if listed.Add(1) == int64(old.Len())+1 { // It has given one inventory.
+			donors[1].Host.SetPaused(true)
+		}
+	}))
+	must(t, donor.Force(t.Context(), forced))
+	for i := range old.Len() {
+		if hash := old.Slice(i).Hash; !files.Has(hash) && !donors[1].Store.Has(hash) {
+			t.Errorf("slice %d has no copy left", i)
+		}
+	}
+}
+
+func TestAForcedCapAsksAnUnenrolledDonorBesideAnEnrolledOne(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	donors := []*trackertest.Node{s.Add(wire.Donor, 50).Start(), s.Add(wire.Donor, 50).Start(), s.Enrolled("alice", 50)}
+	m := s.Publish("m", 5)
+	awaitWhole(s, m, donors)
+	s.Await("the tracker knows of every copy", func() bool {
+		for i := range m.Len() {
+			lists, _ := donors[0].TrackerClient.AnyHolders(t.Context(), []manifest.Ref{m.Ref(i)})
+			for _, d := range donors[1:] {
+				if !slices.ContainsFunc(slices.Concat(lists...), func(h wire.Source) bool { return h.ID == d.ID && h.Whole }) {
+					return false
+				}
+			}
+		}
+		return true
+	})
+	s.Seed.Stop()
+	var asked atomic.Bool
+	donors[1].Host.Handle(network.Proof, func(conn network.Conn) {
+		defer conn.Close()
+		question, _ := wire.NewReader(conn).Read()
+		if _, ok := question.(*wire.Have); ok {
+			asked.Store(true)
+		}
+	})
+	forced, files := twin(t, donors[0], donor.Config{})
+	files.Room.SetLimits(m.Bytes()/2, 0)
+	if err := donor.Force(t.Context(), forced); err != nil || !asked.Load() {
+		t.Errorf("it ended with %v, and that it asked the unenrolled donor is %v", err, asked.Load())
+	}
+}
+
+func TestASubnetGetsEnoughSmallInventoriesForASettlement(t *testing.T) {
+	t.Parallel()
+	const neighbours, versions, passes = 5, 6, 8
+	_, m, donors := full(t, 2)
+	for i := range neighbours * versions * passes {
+		if _, err := audit.AskInventory(t.Context(), donors[0].Host, donors[1].Host.Self(), m); err != nil {
+			t.Fatalf("question %d: %v", i, err)
+		}
 	}
 }

@@ -31,6 +31,8 @@ type inventory struct {
 	indexes, uncounted []uint32
 	// undecided lists the slices that it may be about to delete.
 	undecided []uint32
+	// stale takes the place of indexes and uncounted, once the donor has failed to answer again.
+	stale []uint32
 }
 
 // A roster holds the donors that are to be asked for their inventories of each version.

@@ -23,10 +23,12 @@ type survey struct {
 	held  []holding
 	// onSeed has each slice that a tracker has answered for, and says whether it knows of a seed that has it.
 	onSeed map[manifest.Hash]bool
-	// answered holds the donors that gave their inventories when they were last asked.
-	answered roster
-	// uncounted and undecided hold, for each slice, the donors whose inventories have it in the list of that name.
-	uncounted, undecided map[manifest.Hash][]wire.Source
+	// asked holds every donor that has been asked for its inventory, and answered those that gave it the last time.
+	asked, answered roster
+	// inventories holds the latest that each donor has given.
+	inventories []inventory
+	// uncounted, undecided and stale hold, for each slice, the donors whose inventories have it in the list of that name.
+	uncounted, undecided, stale map[manifest.Hash][]wire.Source
 	// reported holds the slices that a tracker says an unenrolled donor has, which has given no inventory.
 	reported map[manifest.Hash]bool
 	// origins holds, for each version, a seed or web server that has just proved one of its slices. A tracker also names a seed that has
@@ -36,27 +38,49 @@ type survey struct {
 	refused, unheard map[manifest.ModelID]bool
 }
 
-// survey asks donors and origins about some slices. Each answer may take as long as patience.
-func (d *Donor) survey(ctx context.Context, hashes []manifest.Hash, patience time.Duration) *survey {
-	s := &survey{donor: d}
+// take asks donors and origins about some slices. Each answer may take as long as patience.
+func (s *survey) take(ctx context.Context, hashes []manifest.Hash, patience time.Duration) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	asking.Go(func() { s.askOrigins(ctx, hashes, patience) })
 	s.askDonors(ctx, hashes, patience)
-	return s
 }
 
-// askUnenrolled returns the inventories of donors that have not been asked yet, and may have slices which seem to be last copies. Only
-// an ordinary lookup names those that enrolment leaves out. It fills in reported.
-func (s *survey) askUnenrolled(ctx context.Context, asked roster, patience time.Duration) []inventory {
-	d := s.donor
-	var scarce []audit.Sample
-	for _, h := range s.held {
-		if _, lookedUp := s.onSeed[h.Slice.Hash]; lookedUp && len(h.holders) == 0 {
-			scarce = append(scarce, h.Sample)
+// ask returns the inventories of those of some donors that answer in time, and notes all of them for askAgain.
+func (s *survey) ask(ctx context.Context, donors roster, patience time.Duration) []inventory {
+	for m, peers := range donors {
+		for _, peer := range peers {
+			s.asked.add(m, peer)
 		}
 	}
-	named := lookUpBriefly(ctx, scarce, patience, d.cfg.Trackers.AnyHolders)
+	return s.donor.askInventories(ctx, donors, patience)
+}
+
+// askAgain renews the inventories. A donor that was busy or silent may be back, but is not waited for as long as the others.
+func (s *survey) askAgain(ctx context.Context) {
+	silent := make(roster)
+	for m, peers := range s.asked {
+		for id, peer := range peers {
+			if _, answered := s.answered[m][id]; !answered {
+				silent.add(m, peer)
+			}
+		}
+	}
+	back := s.ask(ctx, silent, forceLookupTimeout)
+	s.hear(append(back, s.ask(ctx, s.answered, forcePatience)...))
+}
+
+// askUnenrolled returns the inventories of donors that have not been asked yet. Only an ordinary lookup names those that enrolment
+// leaves out. Their copies matter even beside an enrolled donor's, since that one may be forced next. It fills in reported.
+func (s *survey) askUnenrolled(ctx context.Context, asked roster, patience time.Duration) []inventory {
+	d := s.donor
+	var samples []audit.Sample
+	for _, h := range s.held {
+		if _, lookedUp := s.onSeed[h.Slice.Hash]; lookedUp {
+			samples = append(samples, h.Sample)
+		}
+	}
+	named := lookUpBriefly(ctx, samples, patience, d.cfg.Trackers.AnyHolders)
 	settled := make(map[wire.PeerID]bool)
 	for _, donors := range asked {
 		for id := range donors {
@@ -68,7 +92,7 @@ func (s *survey) askUnenrolled(ctx context.Context, asked roster, patience time.
 	}
 	others := make(roster)
 	d.enlist(others, named)
-	inventories := d.askInventories(ctx, others, patience)
+	inventories := s.ask(ctx, others, patience)
 	for _, inv := range inventories {
 		settled[inv.peer.ID] = true
 	}
@@ -79,8 +103,20 @@ func (s *survey) askUnenrolled(ctx context.Context, asked roster, patience time.
 	return inventories
 }
 
-// hear replaces what the survey knows of other donors with what their inventories say.
+// hear replaces what the survey knows of other donors with what their inventories say. A donor that has given none this time may only
+// be restarting, so its earlier word is kept, as stale.
 func (s *survey) hear(inventories []inventory) {
+	s.answered = make(roster)
+	for _, inv := range inventories {
+		s.answered.add(inv.model, inv.peer)
+	}
+	for _, old := range s.inventories {
+		if _, answered := s.answered[old.model][old.peer.ID]; !answered {
+			stale := slices.Concat(old.indexes, old.uncounted, old.stale)
+			inventories = append(inventories, inventory{peer: old.peer, model: old.model, undecided: old.undecided, stale: stale})
+		}
+	}
+	s.inventories = inventories
 	hashes := hashesOf(s.held)
 	keepers := keepersOf(hashes, inventories)
 	for i, hash := range hashes {
@@ -88,10 +124,7 @@ func (s *survey) hear(inventories []inventory) {
 	}
 	s.uncounted = listersOf(hashes, inventories, func(inv inventory) []uint32 { return inv.uncounted })
 	s.undecided = listersOf(hashes, inventories, func(inv inventory) []uint32 { return inv.undecided })
-	s.answered = make(roster)
-	for _, inv := range inventories {
-		s.answered.add(inv.model, inv.peer)
-	}
+	s.stale = listersOf(hashes, inventories, func(inv inventory) []uint32 { return inv.stale })
 }
 
 // askDonors fills in everything that does not concern origins.
@@ -127,11 +160,11 @@ func (s *survey) askDonors(ctx context.Context, hashes []manifest.Hash, patience
 	}
 	s.held = append(s.held, d.amongRemembered(unanswered)...)
 	d.enlist(asked, s.held)
-	inventories := d.askInventories(ctx, asked, patience)
-	s.hear(inventories)
+	inventories := s.ask(ctx, asked, patience)
 	if d.cfg.Metadata.Catalog().Enrols() && d.cfg.Trackers.Led() {
-		s.hear(append(inventories, s.askUnenrolled(ctx, asked, patience)...))
+		inventories = append(inventories, s.askUnenrolled(ctx, asked, patience)...)
 	}
+	s.hear(inventories)
 }
 
 // askOrigins fills in origins, refused and unheard.
@@ -188,6 +221,7 @@ func (s *survey) sources(h holding) retain.Sources {
 	sources := s.donor.sourcesIfProved(h)
 	sources.Anchored = false
 	sources.Reported = s.reported[h.Slice.Hash] || len(s.uncounted[h.Slice.Hash]) > 0
+	sources.Silent = len(s.stale[h.Slice.Hash]) > 0
 	sources.Undecided = s.donor.donorsAmong(s.undecided[h.Slice.Hash])
 	_, sources.Probable = s.originOf(h)
 	sources.Presumed = sources.Probable || s.unheard[h.Ref.Model] || (!answered && !s.refused[h.Ref.Model])

@@ -23,6 +23,8 @@ type Sources struct {
 	Donors []wire.PeerID
 	// Reported means that a donor which enrolment leaves out is said to keep it.
 	Reported bool
+	// Silent means that a donor has said that it keeps the slice, but did not answer when it was last asked.
+	Silent bool
 	// Undecided lists the donors that have it, but may be about to delete it too.
 	Undecided []wire.PeerID
 	// Presumed means that it should have a source of which nothing is known, such as a web server that has not answered.
@@ -42,6 +44,7 @@ const (
 	restsOnSample
 	restsOnDonor
 	restsOnReport
+	restsOnSilent
 	restsOnUndecided
 	restsOnPresumption
 	losesLastCopy
@@ -91,6 +94,8 @@ func (d *Donor) Place(s Slice, sources Sources) Place {
 		p.risk = restsOnDonor
 	case sources.Reported:
 		p.risk = restsOnReport
+	case sources.Silent:
+		p.risk = restsOnSilent
 	case len(sources.Undecided) > 0:
 		p.risk = restsOnUndecided
 	case sources.Presumed:
