@@ -88,7 +88,7 @@ func (s *survey) askUnenrolled(ctx context.Context, asked roster, patience time.
 		}
 	}
 	for i, h := range named {
-		named[i].holders = slices.DeleteFunc(h.holders, func(h wire.Source) bool { return settled[h.ID] })
+		named[i].holders = slices.DeleteFunc(h.holders, func(h wire.Source) bool { return settled[h.ID] || d.isSeed(h.ID) })
 	}
 	others := make(roster)
 	d.enlist(others, named)
