@@ -1,6 +1,6 @@
 # Unenrolled donors that are forced together overlook each other, and slices that would have fitted are lost
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of donors that shrink together.
 
@@ -10,6 +10,8 @@
 **Cause,** from reading. `survey.askUnenrolled` (internal/peer/donor/survey.go) looks for unenrolled holders only of slices that no enrolled donor keeps at the time of the survey.
 `forcing.settle` then asks only those in `answered`. So the three never ask each other, even once they hear that the enrolled donor is undecided.
 
-**Tried.** The survey now asks the unenrolled holders of every slice (`TestAForcedCapAsksAnUnenrolledDonorBesideAnEnrolledOne`). That is not enough: 27 and 31 slices were still lost in two runs.
+**Fix.** The survey now asks the unenrolled holders of every slice (`TestAForcedCapAsksAnUnenrolledDonorBesideAnEnrolledOne`). A first try still lost 27 to 35 slices, since the wider lookup also named the dead seed, which was taken for such a holder.
+
+**Cost.** One more lookup of every slice in each survey.
 
 **Test.** The script of this name.
