@@ -1,4 +1,6 @@
-# Storms with delay, imports, a web server, full disks and power cuts, at 82c33128
+# Storms with delay, imports, a web server, full disks and power cuts
+
+The first six ran on 82c33128. [Five on 5a54d35f](#five-storms-on-5a54d35f) and [four after the fixes](#four-storms-after-the-fixes) follow.
 
 No reply differed from what the full file of the version that it named gives, and no confirmed weights were seen to be lost. Five bugs have scripts here.
 
@@ -81,3 +83,56 @@ These held in one or two runs each:
 - `leave` took 150 to 190 s three times in 313, while the seed and the web server came and went.
 - A web model that moves to another address during a dial should stay on the old one until that fails.
 - Power cuts on XFS and btrfs, split models, HTTPS, LANs, upgrades and a GPU.
+
+## Five storms on 5a54d35f
+
+`more.py` adds faults to `load.py`, and lists them at its top. Each storm ran once, they overlapped on five cores, and each failed a stricter copy of the checker. No text, call, schema or hash of logits was wrong.
+
+| command | API turns, commands, faults | alarms |
+|---|---|---|
+| `load.py 9101 240 RECORD` | 1,455, 416, 127 | 22 on a chatter that stayed banned, since `ban --lift` met a full disk and the load did not repeat it. 1 (H3): the slices came by `import --copy`. 1: a withdrawn version. |
+| `DISK_MB=50 more.py 9102 240 RECORD --enrolled --busy-operator` | 1,496, 501, 143 | 3: [restore-changes-the-version-of-a-newly-used-model](../bugs/restore-changes-the-version-of-a-newly-used-model.md). 1: [rm-fails-with-an-old-error](../bugs/rm-fails-with-an-old-error.md). 1: probably [paused-node-repeats-tcp-data](../bugs/paused-node-repeats-tcp-data.md). 8 (A5): moved files were not counted. 1 (C11): a full disk. 5: over `max-upload`. |
+| `DISK_MB=60 EVERY=2.5 more.py 9103 200 RECORD --upgrade --busy-operator --lan` | 1,511, 484, 135 | 8 (F5, A7): the load's samplers stalled for up to 44 s. 2 (B7, B8): a withdrawn version. 1: a staged one. 1 (C11): `pull --background` into a full cache. 1: `status` with no tracker. 1 (H3): TCP data, on 82c33128. |
+| `DISK_MB=45 more.py 9104 240 RECORD --restores --busy-operator` | 1,325, 435, 132 | 1: rm-fails-with-an-old-error. 17 (A7): disks went unsampled for 50 s. 1 (F5): the node had no file descriptor. 2: a withdrawn version. 1: over `max-upload`. |
+| `DISK_MB=30 EVERY=1.5 more.py 9105 250 RECORD --enrolled --restores` | 2,986, 781, 181 | 2 (H3): [paused-node-goes-on-dialling-a-web-server](../bugs/paused-node-goes-on-dialling-a-web-server.md), and TCP data. 5: the load published before the `rotate-key` that `catch-up` asked for. 1: a move on a full disk. 1: a withdrawn version. 1 (B7): asked 0.2 s into `release`. 11: over `max-upload`. |
+
+`check.py` now has that copy's sound checks, and both errors of the load are mended.
+
+- **Any old disk used to excuse a conversation that changed version.** That hid the wrong answer of 9102, which now fails. Only a folder that comes from an empty one is excused.
+- **`replaced` and `withdrawn` used to pass for each other.** The 30 answers with the other word were right, and the checker's idea of a withdrawal was wrong. A first mend raised four false alarms in 9104, since publishing the withdrawn version again makes the earlier ones `replaced` again.
+- **The copy excused "too many open files"** while the load had taken a node's descriptors. E1 has no such exception, so these are alarms, under a name of their own: 30 in 9102 to 9105. Each error named its cause.
+
+### A `leave` that kept 5.2 MB
+
+In 9105 the seed could not prove one model. Seven other enrolled donors had all 245 kept slices, but only in imported files, which are copies and no anchors. `placement.Needed` holds a leaver only for slices with under three copies, so the copy that would let it go is just a paced extra.
+Nothing is lost, and D17 allows it. But the owner does not get the disk back, although a donor has room.
+
+[imports-keep-a-donor-from-leaving.py](../../test/outside/record/imports-keep-a-donor-from-leaving.py) shows it with 810 slices and uplinks of 10 Mbit/s:
+
+| build | `leave` |
+|---|---|
+| 0ccb7d94 | failed after 74 s, and kept 765 slices; an earlier run of the script was cut off after 130 s |
+| 0ccb7d94, with no imports | kept none, after 24 s |
+| 2b297fc1, 5a54d35f | had not ended after 400 s, and still had 712 and 715 |
+| 82c33128 | kept none, after 5 s, when the donor with room had only 7 |
+
+With 30 slices and no caps it did not show, beside three importers or seven.
+
+## Four storms after the fixes
+
+They ran one at a time, once each, on five cores of a busy machine, at times beside the checker or the script above. They are shorter than the earlier ones, and only the first timed a repair, which took 16 s. No reply was wrong, no conversation changed version, and no confirmed weights were seen to be lost.
+
+| commit | command, after `EVERY=1.5` | API turns, commands, faults | result |
+|---|---|---|---|
+| 0ccb7d94 | `DISK_MB=35 more.py 9201 150 RECORD --enrolled --restores --busy-operator` | 1,343, 456, 129 | Failed. 2: over `max-upload`. 1: a move on a full disk. |
+| 2b297fc1, with nine nodes of 82c33128, of which two were upgraded | `DISK_MB=60 more.py 9202 100 RECORD --upgrade --busy-operator --lan --no-trial` | 598, 189, 79 | Passed. |
+| d7490f0c | `DISK_MB=50 more.py 9203 100 RECORD --restores --busy-operator --no-trial` | 493, 196, 67 | Failed. 5: over `max-upload`. 1: a move on a full disk. |
+| 1996f6ab | `DISK_MB=30 more.py 9204 100 RECORD --enrolled --busy-operator --no-trial` | 516, 169, 77 | Failed. 47: confirmed with no tracker. |
+
+- **Confirmed with no tracker (B11)** was the load's error. It noted two power cuts of the operator's machine, and then waited 9 and 44 s for the operator's commands, while that tracker went on answering. With the cuts at their real times the record passes. The load now waits first, and no storm has run since that change.
+- **Over `max-upload` (H1).** A donor capped at 1 Mbit/s sent up to 1.45 on the wire for 20 s. A separate measurement of 9105 found that a witness's proofs bypass the cap; these storms' packets were not captured.
+  Four of the alarms in 9203 are one jump of `sent_bytes_total`, by 3.7 MB in 5 s while the wire carried 0.9 MB, as in 316. That is not explained.
+- **A move on a full disk.** `export --move` could not save a manifest, and said `no space left on device`, where C7 gives `no room on this disk`. The alarm stays.
+- **The checker** caught 18 of 18 forgeries of 9202. On 9201 it had crashed at the eighth, whose forged line had no time.
+- **Lead.** In 9203 a turn took 163 s after the faults had ended. For 25 s its chatter stored under one slice a second, while its line received about 400 kB/s.
+- **Not judged:** A9, A10, B10, B17, B19 to B21, most of F and G, and all of I. No storm had liars, thefts, revocations, `discard` or `config disk --force`. Old disks were rare, so these storms say little about restores of chatters.
