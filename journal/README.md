@@ -269,6 +269,7 @@ It has been replaced, but what these pages found about swarms still holds.
 - [catching-up](leads/catching-up.md): Leads on catching up, rotating and revoking.
 - [paths-and-engine](leads/paths-and-engine.md): The newest fixes to the network, the node and the engine.
 - [shrinking-together](leads/shrinking-together.md): Donors that shrink together.
+- [seeds](leads/seeds.md): Leads on seeds, forks and revocations.
 
 ## Bugs
 
@@ -285,8 +286,10 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [closing-answer-token-stays-in-the-content](bugs/closing-answer-token-stays-in-the-content.md): The token `</answer>` stays in the content if words follow it.
 - [cut-doubtful-quotation-makes-the-call](bugs/cut-doubtful-quotation-makes-the-call.md): A limit that cuts a quotation with a doubtful opening makes its call.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
+- [imports-keep-a-donor-from-leaving](bugs/imports-keep-a-donor-from-leaving.md): With the seed away, a donor cannot leave while the other holders have only imported the model.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [old-witnesses-stall-a-repair](bugs/old-witnesses-stall-a-repair.md): During an upgrade, with the seed dead, an upgraded donor's spare copies do not make way for a repair.
+- [proofs-pass-max-upload](bugs/proofs-pass-max-upload.md): A donor's proofs and other messages take it over its `max-upload`.
 - [quitting-the-browser-loses-the-words-shown](bugs/quitting-the-browser-loses-the-words-shown.md): Quitting the browser during a reply loses the words that were shown.
 - [refused-change-from-a-spare-stops-a-model](bugs/refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model until `catch-up`.
 - [refused-change-stops-a-model-at-the-second-tracker](bugs/refused-change-stops-a-model-at-the-second-tracker.md): A change that the swarm has refused stops a model at the second tracker.
@@ -563,6 +566,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [catch-up-turns-replaced-into-withdrawn](bugs/catch-up-turns-replaced-into-withdrawn.md): After `catch-up`, a version that the swarm had only replaced counted as withdrawn.
 - [catch-up-turns-withdrawn-into-replaced](bugs/catch-up-turns-withdrawn-into-replaced.md): After `catch-up`, a withdrawn version counted as replaced.
 - [catch-up-undoes-a-second-revocation](bugs/catch-up-undoes-a-second-revocation.md): `catch-up` let in a donor that had just been revoked.
+- [catch-up-undoes-a-waiting-rollback](bugs/catch-up-undoes-a-waiting-rollback.md): `catch-up` undid a rollback that was waiting for the seed.
 - [catch-up-undoes-a-withdrawal-for-a-description](bugs/catch-up-undoes-a-withdrawal-for-a-description.md): `catch-up` undid a withdrawal or a replacement for the sake of a description.
 - [catch-up-undoes-a-withdrawal-for-an-address](bugs/catch-up-undoes-a-withdrawal-for-an-address.md): `catch-up` undid a withdrawal or a replacement for the sake of a web address.
 - [catch-up-wakes-the-old-seed](bugs/catch-up-wakes-the-old-seed.md): After a move, `catch-up` on the old server set its seed against the new one.
@@ -640,8 +644,10 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [donor-with-one-connection-serves-nobody](bugs/donor-with-one-connection-serves-nobody.md): Donors at `max-connections 1` served hardly anybody.
 - [donors-churn-beside-full-mirrors](bugs/donors-churn-beside-full-mirrors.md): Beside full mirrors, donors evicted and fetched the same slices for ever.
 - [donors-first-stream-is-silent](bugs/donors-first-stream-is-silent.md): A donor's first streams gave no sign of life while its chatter started.
+- [donors-forced-together-lose-a-retired-version](bugs/donors-forced-together-lose-a-retired-version.md): Donors that are forced a second apart lose half of a retired version that would have fitted.
 - [donors-forced-together-lose-slices](bugs/donors-forced-together-lose-slices.md): Donors that were forced to shrink at about the same time lost slices that would have fitted.
 - [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
+- [donors-of-one-network-forced-together-lose-slices](bugs/donors-of-one-network-forced-together-lose-slices.md): Donors of one network that are forced together use up each other's allowance, take minutes, and lose slices.
 - [donors-still-churn-beside-full-mirrors](bugs/donors-still-churn-beside-full-mirrors.md): With two models short of room, a donor beside full mirrors still evicted and fetched for ever.
 - [dot-matches-a-carriage-return](bugs/dot-matches-a-carriage-return.md): A pattern's `.` passes the validation for a carriage return.
 - [doubtful-quotations-make-the-call](bugs/doubtful-quotations-make-the-call.md): A call was made from a quotation whose opening was doubtful.
@@ -701,6 +707,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [force-deletes-last-copies-for-a-download](bugs/force-deletes-last-copies-for-a-download.md): `--force` deleted last copies to keep room for a download.
 - [force-deletes-what-it-has-just-proved](bugs/force-deletes-what-it-has-just-proved.md): `config disk --force` deleted slices that it had just proved to a leaver.
 - [force-equates-dead-and-live-web-addresses](bugs/force-equates-dead-and-live-web-addresses.md): On a slow link, `--force` deleted a model that its web server had taken down, and kept one that it served.
+- [force-forgets-a-holder-that-restarts](bugs/force-forgets-a-holder-that-restarts.md): `config disk --force` forgets a holder that restarts meanwhile, and deletes last copies before that holder's.
 - [force-keeps-a-discarded-version](bugs/force-keeps-a-discarded-version.md): With no tracker, `--force` deleted the current version's last copies, and kept a discarded one.
 - [force-outlives-its-command](bugs/force-outlives-its-command.md): `config disk --force` also forced a later, unforced change.
 - [force-overlooks-unenrolled-donors](bugs/force-overlooks-unenrolled-donors.md): `config disk --force` deleted last copies, and kept slices that unenrolled donors had.
@@ -712,6 +719,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [force-trusts-a-seed-whose-file-is-gone](bugs/force-trusts-a-seed-whose-file-is-gone.md): `--force` took last copies for spare ones, although the seed's file had been deleted.
 - [force-trusts-a-seed-with-a-damaged-file](bugs/force-trusts-a-seed-with-a-damaged-file.md): `--force` deleted a listed model's last copies because the seed proved another of its slices.
 - [force-waits-for-a-silent-swarm](bugs/force-waits-for-a-silent-swarm.md): With the swarm out of reach, `--force` took 26 s instead of 2.
+- [forced-unenrolled-donors-overlook-each-other](bugs/forced-unenrolled-donors-overlook-each-other.md): Unenrolled donors that are forced together overlook each other, and slices that would have fitted are lost.
 - [forgotten-mark-ends-privacy](bugs/forgotten-mark-ends-privacy.md): A chatter forgot that a folder which was away had private slices.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
 - [forked-catalogue-bears-out-a-deletion](bugs/forked-catalogue-bears-out-a-deletion.md): A tracker on another branch of the catalogue counted as having the donor's own.
@@ -1089,7 +1097,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [private-run-fetches-from-a-housemate](bugs/private-run-fetches-from-a-housemate.md): `run --private` fetched from a housemate's donor that had a forwarded port.
 - [processes-each-take-the-whole-max-download](bugs/processes-each-take-the-whole-max-download.md): Separate processes on one data folder each took the whole `max-download`.
 - [processes-each-take-the-whole-max-upload](bugs/processes-each-take-the-whole-max-upload.md): Separate processes on one data folder each took the whole `max-upload`.
-- [proofs-pass-max-upload](bugs/proofs-pass-max-upload.md): A donor's proofs bypassed its `max-upload`.
 - [proxy-hides-why-plain-http-fails](bugs/proxy-hides-why-plain-http-fails.md): Behind `HTTP_PROXY`, a site that needs its name failed with a bare 404.
 - [prune-after-rollback-deletes-model](bugs/prune-after-rollback-deletes-model.md): `rm --withdrawn` deleted a version that the operator had listed again.
 - [prune-frees-nothing-in-two-swarms](bugs/prune-frees-nothing-in-two-swarms.md): `rm --withdrawn` could not free a model that two swarms had both withdrawn.
@@ -1488,6 +1495,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [unserved-version-freezes-retired-room](bugs/unserved-version-freezes-retired-room.md): A model that reused a withdrawn name while the seed was down still kept the old copies from making way.
 - [unset-misses-the-first-line](bugs/unset-misses-the-first-line.md): `config --unset` changed nothing if the file began with a byte order mark.
 - [unwritable-count-forgets-the-monthly-cap](bugs/unwritable-count-forgets-the-monthly-cap.md): On a full disk where the count of traffic could not be written over, each command forgot its traffic.
+- [upgrade-before-catch-up-readmits-a-donor](bugs/upgrade-before-catch-up-readmits-a-donor.md): An upgrade between a restore and `catch-up` let a revoked donor back in.
 - [upgrade-changes-a-conversations-version](bugs/upgrade-changes-a-conversations-version.md): After an upgrade from 55b2be3, a conversation went on with another version.
 - [upgrade-drops-packaged-invite](bugs/upgrade-drops-packaged-invite.md): After the upgrade, a packaged donor dropped the working invite in its defaults for an old one that `join` had saved.
 - [upgrade-locks-guests-out](bugs/upgrade-locks-guests-out.md): After an upgrade, a model that only other users had fetched shut them out of the rest.

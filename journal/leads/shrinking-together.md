@@ -17,5 +17,3 @@
 - A reply that begins while `donate` waits, and whose client stops reading, seems to hold every new chat for up to ten minutes.
 - A donor that changes its inventory at each question seems able to hold `--force` for three minutes.
 - A forced donor proves nothing while it explores, so another donor's check of a rescue order may find a slice short that is not.
-- `TestAPinnedCopyOfLowerRankLetsAnotherBeEvicted` passes even if no mirror's copy is pinned, since its donors have room for everything.
-- `TestEveryoneEvictingAtOnceLeavesTheFloor` wants exactly three copies, which ranks no longer ensure among its roomy donors. It failed once in 180 runs. With twenty times the slices, it left four copies in one of 12 runs, and 5a54d35f in none of 14.

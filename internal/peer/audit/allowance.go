@@ -16,21 +16,16 @@ const proofBytes = 3000
 type allowance struct {
 	readBytes int
 	reads     *network.SubnetLimiter
-	upload    uploadCap
+	upload    *network.Cap
 }
 
-// An uploadCap holds proofs to the owner's cap on upload.
-type uploadCap interface {
-	Wait(ctx context.Context, subnet netip.Prefix, n, turnBytes int) error
+// smallAllowance keeps strangers from wearing a volunteer's disk.
+func smallAllowance() allowance {
+	return allowance{readBytes: 2 << 20, reads: network.NewSubnetLimiter(10, 512), upload: network.NewCap(nil)}
 }
 
-// smallAllowance keeps strangers from wearing a volunteer's disk. Its proofs go ahead of weights, since an eviction waits for each
-// only briefly.
-func smallAllowance(upload *rate.Limiter) allowance {
-	return allowance{readBytes: 2 << 20, reads: network.NewSubnetLimiter(10, 512), upload: network.NewPriorityCap(upload)}
-}
-
-// seedsAllowance is about what an SSD reads, since repairs and owners wait for it (journal/whom-to-trust.md).
+// seedsAllowance is about what an SSD reads, since repairs and owners wait for it (journal/whom-to-trust.md). Its proofs are many
+// enough to count against the owner's cap on upload.
 func seedsAllowance(upload *rate.Limiter) allowance {
 	return allowance{readBytes: 4 << 20, reads: network.NewSubnetLimiter(128, 1024), upload: network.NewCap(upload)}
 }

@@ -17,11 +17,10 @@ func TestHowManySmallSlicesOneWitnessProvesWithinARepairsBound(t *testing.T) {
 	}{
 		"for a stranger":       {1, rate.Inf, 700, 720},
 		"for a trusted donor":  {2, rate.Inf, 58_000, 58_100},
-		"under a small uplink": {2, 10 * proofBytes, 115, 118},
+		"under a small uplink": {2, 10 * proofBytes, 800, 930},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			upload := rate.NewLimiter(c.bytesPerS, proofBytes)
-			allowances := []allowance{smallAllowance(upload), trustedAllowance(upload)}[:c.allowances]
+			allowances := []allowance{smallAllowance(), trustedAllowance(rate.NewLimiter(c.bytesPerS, proofBytes))}[:c.allowances]
 			subnet := netip.MustParsePrefix("198.51.100.0/24")
 			proved := 0
 			for began := time.Now(); time.Since(began) < 20*time.Second; {

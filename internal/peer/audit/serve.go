@@ -77,7 +77,7 @@ func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, node
 		meta: meta, holdings: holdings, node: node,
 		samples:     network.NewSubnetLimiter(samplesPerS, sampleBurst),
 		inventories: network.NewSubnetLimiter(inventoryUnitsPerS, inventoryBurst),
-		allowances:  []allowance{smallAllowance(node.Upload), trustedAllowance(node.Upload)},
+		allowances:  []allowance{smallAllowance(), trustedAllowance(node.Upload)},
 		readers:     make(chan struct{}, maxReaders),
 	}
 	if host.Self().Role == wire.Seed {
