@@ -270,6 +270,8 @@ It has been replaced, but what these pages found about swarms still holds.
 - [paths-and-engine](leads/paths-and-engine.md): The newest fixes to the network, the node and the engine.
 - [shrinking-together](leads/shrinking-together.md): Donors that shrink together.
 - [seeds](leads/seeds.md): Leads on seeds, forks and revocations.
+- [capped-witnesses](leads/capped-witnesses.md): Capped proofs, and publishing under a cap.
+- [settling](leads/settling.md): Forced donors and retired versions.
 
 ## Bugs
 
@@ -286,6 +288,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [closing-answer-token-stays-in-the-content](bugs/closing-answer-token-stays-in-the-content.md): The token `</answer>` stays in the content if words follow it.
 - [cut-doubtful-quotation-makes-the-call](bugs/cut-doubtful-quotation-makes-the-call.md): A limit that cuts a quotation with a doubtful opening makes its call.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
+- [donors-forced-together-lose-a-retired-version](bugs/donors-forced-together-lose-a-retired-version.md): Donors that are forced a second apart lose half of a retired version that would have fitted.
 - [imports-keep-a-donor-from-leaving](bugs/imports-keep-a-donor-from-leaving.md): With the seed away, a donor cannot leave while the other holders have only imported the model.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [old-witnesses-stall-a-repair](bugs/old-witnesses-stall-a-repair.md): During an upgrade, with the seed dead, an upgraded donor's spare copies do not make way for a repair.
@@ -644,7 +647,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [donor-with-one-connection-serves-nobody](bugs/donor-with-one-connection-serves-nobody.md): Donors at `max-connections 1` served hardly anybody.
 - [donors-churn-beside-full-mirrors](bugs/donors-churn-beside-full-mirrors.md): Beside full mirrors, donors evicted and fetched the same slices for ever.
 - [donors-first-stream-is-silent](bugs/donors-first-stream-is-silent.md): A donor's first streams gave no sign of life while its chatter started.
-- [donors-forced-together-lose-a-retired-version](bugs/donors-forced-together-lose-a-retired-version.md): Donors that are forced a second apart lose half of a retired version that would have fitted.
 - [donors-forced-together-lose-slices](bugs/donors-forced-together-lose-slices.md): Donors that were forced to shrink at about the same time lost slices that would have fitted.
 - [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
 - [donors-of-one-network-forced-together-lose-slices](bugs/donors-of-one-network-forced-together-lose-slices.md): Donors of one network that are forced together use up each other's allowance, take minutes, and lose slices.
@@ -700,6 +702,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [first-tracker-keeps-new-donors-on-probation](bugs/first-tracker-keeps-new-donors-on-probation.md): A first tracker that gave no orders kept every new donor on probation.
 - [flaky-web-server-is-throttled](bugs/flaky-web-server-is-throttled.md): A web server that failed one request in ten made the node throttle itself.
 - [forbidden-tokens-are-chosen](bugs/forbidden-tokens-are-chosen.md): Tokens that the model's file forbids were chosen.
+- [force-asks-nobody-about-retired-slices-once-the-tracker-dies](bugs/force-asks-nobody-about-retired-slices-once-the-tracker-dies.md): Just after its tracker died, a forced donor with only retired slices deleted last copies before spare ones.
 - [force-believes-a-restarted-tracker](bugs/force-believes-a-restarted-tracker.md): Just after a tracker's restart, `config disk --force` deleted last copies and kept spare ones.
 - [force-believes-in-silent-unenrolled-donors](bugs/force-believes-in-silent-unenrolled-donors.md): `config disk --force` gave no warning when the only other holders had just gone silent.
 - [force-deletes-last-before-spare](bugs/force-deletes-last-before-spare.md): `config disk --force` deleted a withdrawn model's last copies before its spare ones.

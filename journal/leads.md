@@ -50,6 +50,8 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - Where nobody is trusted, the storm's trial of halved caps takes no account of room, so a short storm can fail there (seen).
 - In storms 280132 and 280134, one right `run` on llama.cpp, through a cache smaller than its model, took 23 and 15 s where 1 to 5 s is usual (seen). The cores had almost no idle time.
 - A tracker cannot see a double of an import, so none makes way for a repair.
+- No test bounds the seed's allowance of proofs from above.
+- On a full disk, `export --move` says `no space left on device`, where C7 promises other words (seen).
 - Orders and mirrors of a web model always count as having a source. A trial, or another tracker's order, is not raised to a repair.
 - Off Linux, files have no marks, and proofs read through the cache.
 

@@ -1,6 +1,6 @@
 # Donors that are forced a second apart lose half of a retired version that would have fitted
 
-**Fixed.**
+**Open.** A fix was built, and undone.
 
 **Found by** an outside test of donors that shrink together.
 
@@ -11,8 +11,10 @@ Forced at one moment, they lost 5 to 9 slices in five of nine runs.
 **Cause,** from reading. `Donor.Force` (internal/peer/donor/force.go) calls `makeWayBriefly` before the settlement. That deletes every retired slice at once, on the proof of a donor whose own command has yet to begin.
 The last donor is left with the whole version, which does not fit, although all four are still settling who keeps the listed one.
 
-**Fix.** `makeWayBriefly` is gone. A retired slice goes on an origin's proof or by the settlement, like any other.
+**Tried.** Commit bf67d215 took `makeWayBriefly` out, and the script held. But a donor that was forced alone, with the seed up and the withdrawn model's file deleted, then gave up the only donated copy of 48 of the current model's 101 slices. It kept withdrawn ones that two trusted donors had, since `deleteSafely` first takes whatever an origin proves. So we put it back.
 
-**Cost.** With no origin in reach, retired slices go only after the survey.
+**With the seed up** and that file deleted, four donors lost 45 to 73 slices, with or without `makeWayBriefly`. The tracker orders the deleted listed slices back, and each fetch calls `makeWay`. 82c33128 loses slices in both cases.
 
-**Test.** The script of this name.
+**What to try.** Have the settlement deal with retired slices before `deleteSafely` takes listed ones, and take no order while a force lasts.
+
+**Test.** The script of this name and `repairs-make-forced-donors-lose-a-retired-version`, which are expected to fail. `force-takes-current-copies-before-spare-retired-ones` guards the other side.

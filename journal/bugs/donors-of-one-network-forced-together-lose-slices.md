@@ -11,7 +11,7 @@ Even in networks of their own, four donors with twelve models took 92 s, against
 **Cause,** from reading. Each pass of `forcing.settle` asks each donor once for each version. `prover.inventory` (internal/peer/audit/inventory.go) gives a network 16 answers, and then one a second.
 A pass here needs 30, and `askInventories` waits 20 s. `survey.hear` drops a donor that is still busy then for good, so its copies are overlooked.
 
-**Fix.** Inventories have an allowance of their own, charged by the size of the version, and a busy donor is asked again in each pass. The same script took 12 s and lost nothing.
+**Fix.** Inventories have an allowance of their own, charged by the size of the version, and a donor that has once answered is asked again in each pass. The same script took 12 s and lost nothing.
 
 **Cost.** A subnet may have 128 small inventories, or about 32,000 slices, listed each second.
 

@@ -220,7 +220,8 @@ func TestAPinnedCopyOfLowerRankLetsAnotherBeEvicted(t *testing.T) {
 	leaveNoRoom(m, donors)
 	for i, cfg := range []donor.Config{{Mirrors: m.Contains}, {OfOtherSwarm: m.Contains}} {
 		r := ranked(m.Slice(i), donors)
-		twin(t, r[3], cfg)
+		_, files := twin(t, r[3], cfg)
+		files.Room.SetLimits(m.Bytes(), 0)
 		evict(t, r[2], m.Ref(i), r[0], r[1], r[3])
 		if r[2].Store.Has(m.Slice(i).Hash) {
 			t.Errorf("case %d: it keeps a fourth copy, although the lowest holder will never evict its own", i)

@@ -20,6 +20,8 @@ const (
 	forceLookupTimeout = 3 * time.Second
 	// forcePatience takes its place in a second try, if the first has found too few slices that are safe to delete.
 	forcePatience = 20 * time.Second
+	// forceSearchTimeout is how long it looks for an anchor's proofs of retired slices.
+	forceSearchTimeout = 5 * time.Second
 	// forceWatchEvery is how often it looks whether the node has been paused.
 	forceWatchEvery = 5 * time.Millisecond
 	// minSettlePause is added to the time of a pass, to bound the random pause after it. Two donors that mark the same slice at one
@@ -54,7 +56,7 @@ func (d *Donor) Force(ctx context.Context, capBytes int64) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	f := &forcing{
-		donor: d, capBytes: capBytes, stop: stop, found: &survey{donor: d, asked: make(roster)}, unmark: func() {},
+		donor: d, capBytes: capBytes, stop: stop, found: &survey{donor: d}, unmark: func() {},
 		refused: make(map[manifest.Hash]bool), flawed: make(map[manifest.ModelID]bool),
 	}
 	defer f.mark(nil)
@@ -65,6 +67,7 @@ func (d *Donor) Force(ctx context.Context, capBytes int64) error {
 			}
 		})
 		f.mark(d.cfg.Store.List())
+		d.makeWayBriefly(ctx)
 		f.explore(ctx)
 		f.settle(ctx)
 	}
@@ -217,4 +220,14 @@ func (f *forcing) deleteSafely(ctx context.Context, patience time.Duration) {
 		}
 		f.delete(ctx, needNoProof)
 	}
+}
+
+// makeWayBriefly is like makeWay, but returns after forceSearchTimeout, even if another search is holding it up.
+func (d *Donor) makeWayBriefly(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, forceSearchTimeout)
+	go func() {
+		defer cancel()
+		d.makeWay(ctx)
+	}()
+	<-ctx.Done()
 }

@@ -23,8 +23,8 @@ type survey struct {
 	held  []holding
 	// onSeed has each slice that a tracker has answered for, and says whether it knows of a seed that has it.
 	onSeed map[manifest.Hash]bool
-	// asked holds every donor that has been asked for its inventory, and answered those that gave it the last time.
-	asked, answered roster
+	// answered holds the donors that gave their inventories when they were last asked.
+	answered roster
 	// inventories holds the latest that each donor has given.
 	inventories []inventory
 	// uncounted, undecided and stale hold, for each slice, the donors whose inventories have it in the list of that name.
@@ -46,28 +46,16 @@ func (s *survey) take(ctx context.Context, hashes []manifest.Hash, patience time
 	s.askDonors(ctx, hashes, patience)
 }
 
-// ask returns the inventories of those of some donors that answer in time, and notes all of them for askAgain.
-func (s *survey) ask(ctx context.Context, donors roster, patience time.Duration) []inventory {
-	for m, peers := range donors {
-		for _, peer := range peers {
-			s.asked.add(m, peer)
-		}
-	}
-	return s.donor.askInventories(ctx, donors, patience)
-}
-
-// askAgain renews the inventories. A donor that was busy or silent may be back, but is not waited for as long as the others.
+// askAgain renews the inventories. A donor that has fallen silent may be back, but is not waited for as long as the others.
 func (s *survey) askAgain(ctx context.Context) {
 	silent := make(roster)
-	for m, peers := range s.asked {
-		for id, peer := range peers {
-			if _, answered := s.answered[m][id]; !answered {
-				silent.add(m, peer)
-			}
+	for _, inv := range s.inventories {
+		if _, answered := s.answered[inv.model][inv.peer.ID]; !answered {
+			silent.add(inv.model, inv.peer)
 		}
 	}
-	back := s.ask(ctx, silent, forceLookupTimeout)
-	s.hear(append(back, s.ask(ctx, s.answered, forcePatience)...))
+	back := s.donor.askInventories(ctx, silent, forceLookupTimeout)
+	s.hear(append(back, s.donor.askInventories(ctx, s.answered, forcePatience)...))
 }
 
 // askUnenrolled returns the inventories of donors that have not been asked yet. Only an ordinary lookup names those that enrolment
@@ -92,7 +80,7 @@ func (s *survey) askUnenrolled(ctx context.Context, asked roster, patience time.
 	}
 	others := make(roster)
 	d.enlist(others, named)
-	inventories := s.ask(ctx, others, patience)
+	inventories := d.askInventories(ctx, others, patience)
 	for _, inv := range inventories {
 		settled[inv.peer.ID] = true
 	}
@@ -151,6 +139,9 @@ func (s *survey) askDonors(ctx context.Context, hashes []manifest.Hash, patience
 	// The tracker may have gone before the donor has noticed.
 	if answers := len(s.held) > 0 || len(listed) == 0; answers && d.cfg.Trackers.Led() {
 		asked = d.retiredRoster(ctx, unlistedHashes, patience)
+		if len(listed) == 0 { // Nothing has shown that the tracker answers.
+			d.enlist(asked, d.amongRemembered(unlisted))
+		}
 		for _, sample := range unlisted {
 			s.held = append(s.held, holding{Sample: sample})
 			s.onSeed[sample.Slice.Hash] = false
@@ -160,7 +151,7 @@ func (s *survey) askDonors(ctx context.Context, hashes []manifest.Hash, patience
 	}
 	s.held = append(s.held, d.amongRemembered(unanswered)...)
 	d.enlist(asked, s.held)
-	inventories := s.ask(ctx, asked, patience)
+	inventories := d.askInventories(ctx, asked, patience)
 	if d.cfg.Metadata.Catalog().Enrols() && d.cfg.Trackers.Led() {
 		inventories = append(inventories, s.askUnenrolled(ctx, asked, patience)...)
 	}
