@@ -11,8 +11,11 @@ Even in networks of their own, four donors with twelve models took 92 s, against
 **Cause,** from reading. Each pass of `forcing.settle` asks each donor once for each version. `prover.inventory` (internal/peer/audit/inventory.go) gives a network 16 answers, and then one a second.
 A pass here needs 30, and `askInventories` waits 20 s. `survey.hear` drops a donor that is still busy then for good, so its copies are overlooked.
 
-**Fix.** Inventories have an allowance of their own, charged by the size of the version, and a donor that has once answered is asked again in each pass. The same script took 12 s and lost nothing.
+**Fix.** Inventories have an allowance of their own, charged by the size of the version, and a busy donor is asked again in each pass. The same script took 12 s and lost nothing.
+
+**Tried.** We asked again only those that had once answered. On a busy machine that lost slices in 5 runs of 36, against none of 71 when all are asked. Why a live donor sometimes misses both tries of the survey is not known.
 
 **Cost.** A subnet may have 128 small inventories, or about 32,000 slices, listed each second.
 
 **Test.** `TestASubnetGetsEnoughSmallInventoriesForASettlement`, and the script of this name.
+In 4 of about 210 runs the script's set-up did not end. In the one that we looked into, the mirrors had every slice but did not count, probably because they were full before any had had its trial. D11 allows them ten minutes then.

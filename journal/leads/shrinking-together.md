@@ -17,4 +17,3 @@
 - A reply that begins while `donate` waits, and whose client stops reading, seems to hold every new chat for up to ten minutes.
 - A donor that changes its inventory at each question seems able to hold `--force` for three minutes.
 - A forced donor proves nothing while it explores, so another donor's check of a rescue order may find a slice short that is not.
-- `donors-of-one-network-forced-together-lose-slices` could not tell in one run of 35, after 183 s on a busy machine. Its six mirrors probably never came to rest, but its output was not kept.

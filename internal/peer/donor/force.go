@@ -56,7 +56,7 @@ func (d *Donor) Force(ctx context.Context, capBytes int64) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	f := &forcing{
-		donor: d, capBytes: capBytes, stop: stop, found: &survey{donor: d}, unmark: func() {},
+		donor: d, capBytes: capBytes, stop: stop, found: &survey{donor: d, asked: make(roster)}, unmark: func() {},
 		refused: make(map[manifest.Hash]bool), flawed: make(map[manifest.ModelID]bool),
 	}
 	defer f.mark(nil)

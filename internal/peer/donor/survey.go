@@ -23,8 +23,8 @@ type survey struct {
 	held  []holding
 	// onSeed has each slice that a tracker has answered for, and says whether it knows of a seed that has it.
 	onSeed map[manifest.Hash]bool
-	// answered holds the donors that gave their inventories when they were last asked.
-	answered roster
+	// asked holds every donor that has been asked for its inventory, and answered those that gave it the last time.
+	asked, answered roster
 	// inventories holds the latest that each donor has given.
 	inventories []inventory
 	// uncounted, undecided and stale hold, for each slice, the donors whose inventories have it in the list of that name.
@@ -46,16 +46,31 @@ func (s *survey) take(ctx context.Context, hashes []manifest.Hash, patience time
 	s.askDonors(ctx, hashes, patience)
 }
 
-// askAgain renews the inventories. A donor that has fallen silent may be back, but is not waited for as long as the others.
-func (s *survey) askAgain(ctx context.Context) {
-	silent := make(roster)
-	for _, inv := range s.inventories {
-		if _, answered := s.answered[inv.model][inv.peer.ID]; !answered {
-			silent.add(inv.model, inv.peer)
+// ask returns the inventories of those of some donors that answer in time, and notes all of them for askAgain.
+func (s *survey) ask(ctx context.Context, donors roster, patience time.Duration) []inventory {
+	for m, peers := range donors {
+		for _, peer := range peers {
+			s.asked.add(m, peer)
 		}
 	}
-	back := s.donor.askInventories(ctx, silent, forceLookupTimeout)
-	s.hear(append(back, s.donor.askInventories(ctx, s.answered, forcePatience)...))
+	return s.donor.askInventories(ctx, donors, patience)
+}
+
+// askAgain renews the inventories. A donor that was busy or silent may be back, but is not waited for as long as the others.
+func (s *survey) askAgain(ctx context.Context) {
+	if len(s.inventories) == 0 { // Nobody has answered in two tries, so the swarm is out of reach.
+		return
+	}
+	silent := make(roster)
+	for m, peers := range s.asked {
+		for id, peer := range peers {
+			if _, answered := s.answered[m][id]; !answered {
+				silent.add(m, peer)
+			}
+		}
+	}
+	back := s.ask(ctx, silent, forceLookupTimeout)
+	s.hear(append(back, s.ask(ctx, s.answered, forcePatience)...))
 }
 
 // askUnenrolled returns the inventories of donors that have not been asked yet. Only an ordinary lookup names those that enrolment
@@ -80,7 +95,7 @@ func (s *survey) askUnenrolled(ctx context.Context, asked roster, patience time.
 	}
 	others := make(roster)
 	d.enlist(others, named)
-	inventories := d.askInventories(ctx, others, patience)
+	inventories := s.ask(ctx, others, patience)
 	for _, inv := range inventories {
 		settled[inv.peer.ID] = true
 	}
@@ -151,7 +166,7 @@ func (s *survey) askDonors(ctx context.Context, hashes []manifest.Hash, patience
 	}
 	s.held = append(s.held, d.amongRemembered(unanswered)...)
 	d.enlist(asked, s.held)
-	inventories := d.askInventories(ctx, asked, patience)
+	inventories := s.ask(ctx, asked, patience)
 	if d.cfg.Metadata.Catalog().Enrols() && d.cfg.Trackers.Led() {
 		inventories = append(inventories, s.askUnenrolled(ctx, asked, patience)...)
 	}
