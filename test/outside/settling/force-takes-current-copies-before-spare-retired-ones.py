@@ -2,7 +2,8 @@
 model, and is forced to a size that holds all of that. The seed is alive during the command, and dies after it.
 
 Control: the operator keeps the withdrawn model's file."""
-import os, time
+import os
+import time
 from lib import CONTROL, ROOT, histogram, main
 from kit import force, size, two_models, withdraw
 
