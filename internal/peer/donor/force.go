@@ -56,7 +56,7 @@ func (d *Donor) Force(ctx context.Context, capBytes int64) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	f := &forcing{
-		donor: d, capBytes: capBytes, stop: stop, found: &survey{donor: d, asked: make(roster)}, unmark: func() {},
+		donor: d, capBytes: capBytes, stop: stop, found: d.newSurvey(), unmark: func() {},
 		refused: make(map[manifest.Hash]bool), flawed: make(map[manifest.ModelID]bool),
 	}
 	defer f.mark(nil)
@@ -67,7 +67,7 @@ func (d *Donor) Force(ctx context.Context, capBytes int64) error {
 			}
 		})
 		f.mark(d.cfg.Store.List())
-		d.makeWayBriefly(ctx)
+		f.makeWayBriefly(ctx)
 		f.explore(ctx)
 		f.settle(ctx)
 	}
@@ -223,8 +223,11 @@ func (f *forcing) deleteSafely(ctx context.Context, patience time.Duration) {
 }
 
 // makeWayBriefly is like makeWay, but returns after forceSearchTimeout, even if another search is holding it up.
-func (d *Donor) makeWayBriefly(ctx context.Context) {
+// It first notes who keeps the retired slices, since a holder may fall silent during the search.
+func (f *forcing) makeWayBriefly(ctx context.Context) {
+	d := f.donor
 	ctx, cancel := context.WithTimeout(ctx, forceSearchTimeout)
+	f.found.hear(d.retiredInventories(ctx, d.cfg.Store.List(), inventoryPatience))
 	go func() {
 		defer cancel()
 		d.makeWay(ctx)

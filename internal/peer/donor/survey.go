@@ -38,6 +38,8 @@ type survey struct {
 	refused, unheard map[manifest.ModelID]bool
 }
 
+func (d *Donor) newSurvey() *survey { return &survey{donor: d, asked: make(roster)} }
+
 // take asks donors and origins about some slices. Each answer may take as long as patience.
 func (s *survey) take(ctx context.Context, hashes []manifest.Hash, patience time.Duration) {
 	var asking sync.WaitGroup

@@ -118,7 +118,7 @@ func (d *Donor) CheckImportsHandedOn(ctx context.Context) error {
 		}
 		return now.Judge(slice, retain.Expire).Waived()
 	})
-	found := survey{donor: d}
+	found := d.newSurvey()
 	found.askDonors(ctx, wanted, forcePatience)
 	byVersion := make(map[manifest.ModelID][]audit.Sample)
 	for _, h := range found.held {
