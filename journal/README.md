@@ -523,6 +523,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [borrowed-signature-loses-tools](bugs/borrowed-signature-loses-tools.md): A model with a known family's signature was not shown its tools, or its calls came as content.
 - [borrowed-signature-shows-reasoning](bugs/borrowed-signature-shows-reasoning.md): MiniMax M3's reasoning came as its answer, with its tags.
 - [branching-schema-holds-the-engine](bugs/branching-schema-holds-the-engine.md): A strict tool whose references branch held the engine while its call was validated.
+- [brief-pin-makes-a-cache-seem-full](bugs/brief-pin-makes-a-cache-seem-full.md): One chat's look for its slices could make a small cache seem full to another.
 - [broken-second-call-fails-one-call](bugs/broken-second-call-fails-one-call.md): With `parallel_tool_calls: false`, a broken second call failed the sound first one.
 - [bursty-web-server-stalls-pull](bugs/bursty-web-server-stalls-pull.md): A web server that limited its rate but allowed a small burst stalled a pull.
 - [busy-mirror-is-left-for-a-blocked-hub](bugs/busy-mirror-is-left-for-a-blocked-hub.md): Where Hugging Face is blocked, each refusal by the mirror cost 20 s, and a mirror that limits its rate failed every chat.

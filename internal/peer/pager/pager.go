@@ -117,11 +117,13 @@ func (p *Pager) Acquire(ctx context.Context, indexes []int) (release func(), err
 	p.spared.Store(SparedBy(ctx))
 	p.noteUse(indexes)
 	p.claimForTurn(indexes)
-	unpin, _ := p.pin(indexes)
-	if p.Ready(indexes) {
-		return unpin, nil
+	var unpin func()
+	if p.Ready(indexes) { // A pin on absent slices, however brief, would make another chat think that their room is taken.
+		if unpin, _ = p.pin(indexes); p.Ready(indexes) {
+			return unpin, nil
+		}
+		unpin()
 	}
-	unpin()
 
 	dense := slices.Min(indexes) < p.cfg.Manifest.Dense()
 	room := p.cfg.Room
