@@ -1,20 +1,24 @@
-# Quitting the browser during a reply loses the words that were shown
+# Quitting the browser during a reply lost the words that were shown
 
-**Open.** Press Stop, or close the tab, before you quit.
+**Fixed.**
 
 **Found by** an outside test of the chat page.
 
 **How it showed.** Chromium was quit after 600 characters, and Kestrel was restarted. The conversation had none of the reply.
 
-**Cause.** An unfinished reply is saved only at `pagehide`, which does not reach the disk when the browser quits.
+**Cause.** An unfinished reply was saved only at `pagehide`, which does not reach the disk when the browser quits.
 
-**What was tried.**
+**Fix.** The tab that follows a reply stores it as it comes, under a second key of its conversation. Loading adds it to the turn that has the same reply id and fewer words.
+The key goes with its conversation, or at the first successful save after the reply has ended or another has been asked for. The conversation's own key is written no more often than before, and has the same format.
 
 | attempt | result |
 |---|---|
 | save at `beforeunload` and `visibilitychange` too | It kept the words in one run of two |
 | save the conversation within three seconds of each piece (78d345d1) | It kept 436 of 614 characters, but `TestAMessageWaitsForTheReplyBeforeIt` then failed on a busy machine: another tab's waiting message was never sent. By our reading, the save put back an older copy of that turn, since a tab's own copy wins a tie |
+| a second key, which every save removes | A tab that changed a setting removed the key that another was writing. `TestTheEndOfAReplyKeepsAnotherTabsSettings` failed on the extra storage event |
+| **a second key, which stays while the last turn's reply may grow** | It keeps every character |
 
-**What to try.** Save the unfinished words under a key of their own, which no other tab writes.
+**Cost.** A reply needs room twice as it ends, so the page reports full storage one reply sooner. One that never ends may keep both copies until the next message or Retry.
+Each batch of pieces rewrites the reply so far. A browser that is killed, or loses power, still loses what it had not yet written to its disk.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** `TestTheWordsShownOutlastTheBrowserAndTheNode` and the others in `internal/httpd/web/unfinished_test.go`, and the script of this name, which quits a real browser.

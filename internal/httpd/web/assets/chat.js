@@ -295,6 +295,7 @@ async function follow(conversation, method) {
   showConversation();
   changed();
   let frame = 0;
+  let saving = 0;
   let mayGoOn = false;
   try {
     const body = method === "PUT" ? await requestFor(conversation, turn, controller.signal) : undefined;
@@ -302,6 +303,11 @@ async function follow(conversation, method) {
     Object.assign(turn, { content: "", reasoning: "", cutShort: true });
     for await (const chunk of chunks(response)) {
       absorb(turn, chunk);
+      // Pieces that arrive together are saved together.
+      saving ||= setTimeout(() => {
+        saving = 0;
+        conversations.saveUnfinished(conversation.id, turn);
+      });
       cancelAnimationFrame(frame);
       if (conversation === current) frame = requestAnimationFrame(showLastTurn);
     }
@@ -314,6 +320,7 @@ async function follow(conversation, method) {
   }
   if (!mayGoOn) delete turn.replyId;
   cancelAnimationFrame(frame);
+  clearTimeout(saving);
   replying = null;
   save(conversation);
   // If this fails, the node deletes the reply after two minutes.
@@ -381,7 +388,7 @@ addEventListener("pagehide", () => replying && save(replying.conversation));
 addEventListener("storage", (event) => {
   const deleted = conversations.deletedBy(event);
   if (deleted) forget(deleted);
-  else showSaved();
+  else if (!conversations.isAboutUnfinished(event)) showSaved();
 });
 
 // A tab that has been reloaded goes on with its own reply.

@@ -5,20 +5,36 @@
 // { id, attempt, prompt, content, reasoning, tokens, tokensPerS, cutShort, error, version, replyId, waiting, earlier }.
 // A turn has a replyId until its reply has ended. It is waiting while an earlier reply keeps its own from being asked for.
 // Each Retry is a new attempt, which keeps the turn as it was in earlier until it has a whole reply of its own.
+//
+// A browser that quits gives a page no time to save, so a reply is stored as it comes. It goes under a second key, since
+// rewriting the conversation that often would race with other tabs. load adds it to its turn, so save keeps it there too.
 
 const prefix = "conversation ";
+const unfinishedPrefix = "unfinished ";
 
 export const newId = () => crypto.getRandomValues(new Uint32Array(2)).join("-");
 
 export const create = (model, settings) => ({ id: newId(), model, settings, turns: [] });
 
+const loadUnfinished = (id) => JSON.parse(localStorage.getItem(unfinishedPrefix + id));
+
 export function load(id) {
   const conversation = JSON.parse(localStorage.getItem(prefix + id));
-  conversation?.turns.forEach((turn, i) => (turn.id ??= String(i))); // Earlier versions gave turns no ids.
+  const unfinished = loadUnfinished(id);
+  conversation?.turns.forEach((turn, i, turns) => {
+    turn.id ??= String(i); // Earlier versions gave turns no ids.
+    if (unfinished && continues(unfinished, turn)) turns[i] = { ...unfinished, prompt: turn.prompt, earlier: turn.earlier };
+  });
   return conversation;
 }
 
-export const remove = (id) => localStorage.removeItem(prefix + id);
+export function remove(id) {
+  localStorage.removeItem(unfinishedPrefix + id);
+  localStorage.removeItem(prefix + id);
+}
+
+// isAboutUnfinished returns whether a storage event is only about a reply that is still coming.
+export const isAboutUnfinished = ({ key }) => Boolean(key?.startsWith(unfinishedPrefix));
 
 // deletedBy returns the id of the conversation that a storage event has deleted, if any.
 export const deletedBy = ({ key, newValue }) => (key?.startsWith(prefix) && newValue === null ? key.slice(prefix.length) : undefined);
@@ -29,6 +45,9 @@ function lead(a, b) {
   const length = (turn) => turn.content.length + turn.reasoning.length;
   return (a.attempt ?? 0) - (b.attempt ?? 0) || stage(a) - stage(b) || length(a) - length(b);
 }
+
+// continues returns whether a has more of the same unfinished reply than b has.
+const continues = (a, b) => a.replyId === b.replyId && lead(a, b) > 0;
 
 // merged returns the turns of a conversation and of its stored copy, each in its later state.
 function merged(conversation, stored, live) {
@@ -56,6 +75,22 @@ export function save(conversation, live) {
   const savedAt = Math.max(Date.now(), (stored?.savedAt ?? 0) + 1);
   localStorage.setItem(prefix + conversation.id, JSON.stringify({ ...conversation, turns: merged(conversation, stored), savedAt }));
   Object.assign(conversation, { turns: merged(conversation, stored, live), savedAt });
+  // The second key goes last, so that its words stay if the storage is full or the browser quits in between.
+  const mayStillGrow = loadUnfinished(conversation.id)?.replyId === conversation.turns.at(-1).replyId;
+  if (!mayStillGrow) localStorage.removeItem(unfinishedPrefix + conversation.id);
+}
+
+// saveUnfinished stores the reply that a turn of a stored conversation has so far, if there is room. It only ever adds words,
+// since a reply that is resumed comes again from its start.
+export function saveUnfinished(id, { prompt, earlier, ...reply }) {
+  const stored = loadUnfinished(id);
+  const addsWords = !stored || continues(reply, stored);
+  if (!addsWords || localStorage.getItem(prefix + id) === null) return;
+  try {
+    localStorage.setItem(unfinishedPrefix + id, JSON.stringify(reply));
+  } catch {
+    // The storage is full, which save reports when the reply ends.
+  }
 }
 
 // kept returns the reply that stands for a turn: the one from before a Retry, unless that has brought a whole one, or the
