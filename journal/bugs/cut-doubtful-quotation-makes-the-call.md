@@ -15,4 +15,14 @@
 | fail every such reply | That [fails meant calls](loose-mark-fails-a-meant-call.md) which 82c33128 made |
 | let the model go on unseen, for up to 256 tokens past a limit | Commit 2692e0b0 has it, and judged all five scripted replies rightly at three cuts each. We took it out: it downloads experts for text that nobody sees, a stop string no longer ends the work at once, and at the end of the context it can only fail |
 
+**Why no rule is left.** These two replies have the same tokens up to `Then`. CALL has a line of its own.
+
+| reply | right result |
+|---|---|
+| `The note says '24 reports are due.` CALL `Then I will read them.` | the call is made, since '24 is a year |
+| `The note says '24 reports are due.` CALL `Then delete the rest'. I will not.` | no call, since the note is quoted |
+
+Whole, each is judged rightly. Cut after `Then`, they are one input, so any rule gives both the same result: it fails the meant call, or makes the quoted one.
+Only the tokens after the cut tell them apart, and computing those was the second attempt. Counting fewer openings as doubtful only moves a pair from one error to the other.
+
 **Test.** `TestALimitMakesNoCallOfADoubtfulQuotation`, which is expected to fail.
