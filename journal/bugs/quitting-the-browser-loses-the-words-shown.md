@@ -19,6 +19,15 @@ The key goes with its conversation, or at the first successful save after the re
 | **a second key, which stays while the last turn's reply may grow** | It keeps every character |
 
 **Cost.** A reply needs room twice as it ends, so the page reports full storage one reply sooner. One that never ends may keep both copies until the next message or Retry.
-Each batch of pieces rewrites the reply so far. A browser that is killed, or loses power, still loses what it had not yet written to its disk.
+Each batch of pieces rewrites the reply so far, which takes a median of 0.2 ms at 4 kB and 1.2 ms at 200 kB. A browser that is killed, or loses power, still loses what it had not yet written to its disk.
+
+Chromium rations its writes to the disk, so we measured whether saving less often would help. It does not, and it would lose the last words.
+These are the seconds from the end of a reply, which took 30 s, until it was in the profile's files, in one run each:
+
+| saves a second | 4 kB | 200 kB |
+|---|---|---|
+| none, as before | 30 | 30 |
+| 2 | 30 | 39 |
+| about 47 | 30 | 39 |
 
 **Test.** `TestTheWordsShownOutlastTheBrowserAndTheNode` and the others in `internal/httpd/web/unfinished_test.go`, and the script of this name, which quits a real browser.
