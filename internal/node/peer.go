@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 	"github.com/kestrel-commons/kestrel/internal/node/linkspeed"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
@@ -50,9 +51,14 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 	if p.role == wire.Seed {
 		p.served = store.OpenServed(filepath.Join(p.swarmDir, servedDir))
 	}
+	var imported func(manifest.Hash) bool
+	if p.role == wire.Donor {
+		imported = downloads.Imports.Linked
+	}
 	p.trackerClient = trackerclient.New(trackerclient.Config{
 		Answered: p.localTracker.answeredAt,
 		Host:     p.host, Metadata: p.metadata, Holdings: holdings, Private: p.cfg.Private, Patience: p.cfg.Patience, Log: p.log,
+		Imported:    imported,
 		Build:       p.cfg.Build,
 		PeersPath:   filepath.Join(p.swarmDir, swarmdir.Peers),
 		VoucherFile: filepath.Join(p.swarmDir, swarmdir.Voucher),

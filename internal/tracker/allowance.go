@@ -170,7 +170,7 @@ func cost(m wire.Message) int {
 	case *wire.Report:
 		units := 2 + len(m.Traffic)/4
 		for _, n := range m.News {
-			units += len(n.Dropped) + (len(n.Taken)+len(n.Held)+len(n.Unchecked)+len(n.Failed)+len(n.Used))/slicesPerUnit
+			units += len(n.Dropped) + (len(n.Taken)+len(n.Held)+len(n.Unchecked)+len(n.Imported)+len(n.Failed)+len(n.Used))/slicesPerUnit
 		}
 		return units
 	case *wire.GetDemand:

@@ -11,8 +11,9 @@ import "net/netip"
 // Version 11 tells the operator which invite each member has used, and whether it is an established donor.
 // Version 12 has a witness say whether its copy lies in an imported file.
 // Version 13 has a donor's inventory go on with the slices that it may be about to delete.
+// Version 14 has a donor's report say which of its copies lie in imported files.
 const (
-	Version = 13
+	Version = 14
 	// OldestVersion is the oldest protocol version that this one can talk to.
 	OldestVersion = 9
 )

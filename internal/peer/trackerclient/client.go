@@ -35,6 +35,8 @@ type Config struct {
 	Host     *network.Host
 	Metadata *metadata.Store
 	Holdings store.Reader
+	// Imported, which only a donor sets, reports whether a slice is read from one of its owner's imported files.
+	Imported func(manifest.Hash) bool
 	// PeersPath is the file in which the peers that trackers name are remembered. If it is empty, they are not saved.
 	PeersPath string
 	// Private keeps the trackers from being told what the node holds or uses.
@@ -63,6 +65,7 @@ type Client struct {
 	host      *network.Host
 	metadata  *metadata.Store
 	holdings  store.Reader
+	imported  func(manifest.Hash) bool
 	log       *slog.Logger
 	role      wire.Role
 	software  wire.Software
@@ -139,6 +142,7 @@ func New(cfg Config) *Client {
 	isSeed := func(id wire.PeerID) bool { return slices.Contains(cfg.Metadata.Catalog().Seeds, id) }
 	c := &Client{
 		host: cfg.Host, metadata: cfg.Metadata, holdings: cfg.Holdings, log: cfg.Log,
+		imported:   cfg.Imported,
 		role:       cfg.Host.Self().Role,
 		software:   wire.Running(cfg.Build),
 		private:    cfg.Private,

@@ -244,18 +244,28 @@ func (c *Client) buildNews(known, listed []manifest.ModelID, fresh []*manifest.M
 		list := field(&all[i])
 		*list = append(*list, ref.Index)
 	}
+	noteHeld := func(ref manifest.Ref, hash manifest.Hash) {
+		if c.role == wire.Donor && c.isUnchecked(hash) {
+			note(ref, known, func(n *wire.News) *[]uint32 { return &n.Unchecked })
+			return
+		}
+		note(ref, known, func(n *wire.News) *[]uint32 { return &n.Held })
+		if c.imported != nil && c.imported(hash) {
+			note(ref, known, func(n *wire.News) *[]uint32 { return &n.Imported })
+		}
+	}
 
 	// A model's slices are looked up one by one, because a list of all that a seed of many models holds is far longer.
 	for _, m := range fresh {
 		for i := range m.Len() {
 			if hash := m.Slice(i).Hash; c.holdings.Durable(hash) && !c.isUnreported(hash) {
-				note(m.Ref(i), known, c.listFor(hash))
+				noteHeld(m.Ref(i), hash)
 			}
 		}
 	}
 	for ref := range pending.touched {
 		if slice, ok := c.metadata.Slice(ref); ok && c.holdings.Durable(slice.Hash) && !c.isUnreported(slice.Hash) {
-			note(ref, known, c.listFor(slice.Hash))
+			noteHeld(ref, slice.Hash)
 		} else {
 			note(ref, known, func(n *wire.News) *[]uint32 { return &n.Dropped })
 		}
@@ -270,7 +280,7 @@ func (c *Client) buildNews(known, listed []manifest.ModelID, fresh []*manifest.M
 		note(ref, known, func(n *wire.News) *[]uint32 { return &n.Used })
 	}
 	for _, n := range all {
-		for _, list := range [...][]uint32{n.Taken, n.Held, n.Dropped, n.Failed, n.Used, n.Unchecked} {
+		for _, list := range [...][]uint32{n.Taken, n.Held, n.Dropped, n.Failed, n.Used, n.Unchecked, n.Imported} {
 			slices.Sort(list) // On the wire, indexes in rising order take about one byte each.
 		}
 	}

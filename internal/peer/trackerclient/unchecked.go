@@ -58,14 +58,6 @@ func (c *Client) stillCheckingLocked() bool {
 	return c.standing == wire.Keeping && len(c.unchecked) > 0
 }
 
-// listFor returns the list in which a report names a slice that the node has.
-func (c *Client) listFor(hash manifest.Hash) func(*wire.News) *[]uint32 {
-	if c.role == wire.Donor && c.isUnchecked(hash) {
-		return func(n *wire.News) *[]uint32 { return &n.Unchecked }
-	}
-	return func(n *wire.News) *[]uint32 { return &n.Held }
-}
-
 func (c *Client) isUnchecked(hash manifest.Hash) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()

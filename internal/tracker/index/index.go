@@ -24,6 +24,8 @@ type Index struct {
 	ReserveIsKept bool
 	// OutOfRoom means that the last plan found no room for some promised copy, and left the donors with nothing to do. The planner sets it.
 	OutOfRoom bool
+	// TrustsDonors means that the operator answers for the counted donors, so that they can be anchors. The planner sets it.
+	TrustsDonors bool
 
 	rng *rand.Rand
 

@@ -68,6 +68,8 @@ type inventory struct {
 	count int
 	// unchecked holds the slices for which a donor is only a source. It is nil if there have been none.
 	unchecked *bitset
+	// imported holds those of a donor's slices that lie in its owner's files. It is nil if there have been none.
+	imported *bitset
 }
 
 func (p *Peer) inventory(m *Model) *inventory {

@@ -32,6 +32,7 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 		p.inventories = append(p.inventories, inv)
 	}
 	inv.hearUnchecked(p, news)
+	inv.hearImported(p, news)
 	for s := range m.each(news.Taken) {
 		newTask := p.Established() && !p.Holds(s) && p.Task(s) == nil
 		if newTask && len(p.tasks) < wire.MaxOrders {

@@ -81,10 +81,13 @@ func (x *Index) Keepers(asker *Peer, ref manifest.Ref, _ time.Time) []wire.Sourc
 		d.enterSample(peerList{peers: s.donors}, sampledHolders)
 		return append(d.winners(wire.MaxSources-len(keepers), len(keepers)), keepers...)
 	}
-	for _, p := range s.donors {
-		isOtherKeeper := p != asker && p.Counted()
-		if isOtherKeeper && len(keepers) < wire.MaxSources {
-			keepers = append(keepers, p.source(true))
+	// Importers come last, so that they cannot crowd the anchors out of the list.
+	for _, stores := range []bool{true, false} {
+		for _, p := range s.donors {
+			isOtherKeeper := p != asker && p.Counted()
+			if isOtherKeeper && len(keepers) < wire.MaxSources && p.Stores(s) == stores {
+				keepers = append(keepers, p.source(true))
+			}
 		}
 	}
 	return keepers

@@ -15,12 +15,7 @@ func (r *round) crowdIn() {
 		return
 	}
 	keptAll := r.keepsAll
-	defer func() {
-		r.crowding = false
-		r.keepsAll = keptAll
-	}()
-	r.crowding = true
-	r.keepsAll = true
+	defer r.crowdWithoutEvicting()()
 	misses := 0
 	for _, s := range r.short() {
 		level := r.pool.Files(s) + r.pool.Incoming(s)
@@ -35,5 +30,16 @@ func (r *round) crowdIn() {
 		if r.place(s, level) == missed && (keptAll || !r.evictAnySurplus(wire.ClassRepair, couldTake)) {
 			misses++
 		}
+	}
+}
+
+// crowdWithoutEvicting lets copies go to any network, but only into empty room, until restore is called.
+func (r *round) crowdWithoutEvicting() (restore func()) {
+	keptAll := r.keepsAll
+	r.crowding = true
+	r.keepsAll = true
+	return func() {
+		r.crowding = false
+		r.keepsAll = keptAll
 	}
 }

@@ -40,6 +40,9 @@ func (h *Handover) Done(x *index.Index, p *index.Peer, now time.Time) bool {
 	lacking := 0
 	for s := range p.Holdings() {
 		lacking += max(wire.Floor-x.Copies(s), 0)
+		if stranded(x, p, s) {
+			lacking++
+		}
 	}
 	if h.gainedAt.IsZero() || lacking < h.lacking || p.Quiet() {
 		h.gainedAt = now
@@ -64,7 +67,7 @@ func (h *Handover) Reassures(x *index.Index, p *index.Peer, now time.Time) bool 
 }
 
 // Needed reports whether a donor that is leaving should stay a little, because one of its slices has fewer than
-// three copies, and is being copied or soon will be. A donor that has fallen silent, or is still reading its disk,
+// three copies or is stranded, and is being copied or soon will be. A donor that has fallen silent, or is still reading its disk,
 // may soon take it. Nothing is decided while p itself is silent, since it may be the tracker that is cut off.
 func Needed(x *index.Index, p *index.Peer) bool { return needed(x, p, true) }
 
@@ -80,13 +83,23 @@ func needed(x *index.Index, p *index.Peer, awaitsAway bool) bool {
 		return d.Counted() || (away && mayCount)
 	}
 	for s := range p.Holdings() {
+		isStranded := stranded(x, p, s)
+		if x.Copies(s) >= wire.Floor && !isStranded {
+			continue
+		}
+		hasRoom := func(d *index.Peer) bool {
+			if isStranded {
+				return couldInherit(d, s)
+			}
+			return roomFor(x, d, s) >= s.Bytes() && mayHold(x.Counted(), d, s)
+		}
 		couldTake := func(d *index.Peer) bool {
 			// A donor on a slow link is late with its order, and yet at work.
 			task := d.Task(s)
 			fetching := task != nil && !task.Evict
-			return expected(d) && (fetching || d.HasUnchecked(s) || (roomFor(x, d, s) >= s.Bytes() && mayHold(x.Counted(), d, s)))
+			return expected(d) && (fetching || d.HasUnchecked(s) || hasRoom(d))
 		}
-		awaitsCopy := x.Copies(s) < wire.Floor && (roomIsComing || x.Counted().Incoming(s) > 0 || slices.ContainsFunc(x.Donors(), couldTake))
+		awaitsCopy := roomIsComing || x.Counted().Incoming(s) > 0 || slices.ContainsFunc(x.Donors(), couldTake)
 		if awaitsCopy {
 			return true
 		}

@@ -195,6 +195,7 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 	p.recall(x)
 	p.Policy.forgetAbsent(x, now)
 	p.Policy.keepReserve(x)
+	x.TrustsDonors = !p.Policy.KeepsSurplus
 	p.foreign.forget(now)
 	counted := p.newRound(x, x.Counted(), now)
 	counted.floor = wire.Floor
@@ -242,6 +243,9 @@ func (r *round) orderCopies() {
 	r.measureRoom()
 	r.measureDebts()
 	for priority := range r.needs {
+		if priority == heats*r.floor && r.pool == r.x.Counted() {
+			r.serveStranded()
+		}
 		if priority/heats < r.floor && slices.ContainsFunc(r.needs[priority], r.lostCopy) {
 			// Repairs get a search of their own, since one that meets too many new slices with no room gives up.
 			others := slices.DeleteFunc(slices.Clone(r.needs[priority]), r.lostCopy)
@@ -275,7 +279,15 @@ func (r *round) serveInTurn(priority int) {
 // serveLeftovers is like serve, for slices below the floor while needier ones lack room. It uses only the donors that can take none
 // of those, now or after the evictions that are under way.
 func (r *round) serveLeftovers(priority int) {
-	needier := slices.DeleteFunc(r.short(), func(s *index.Slice) bool { return r.pool.Copies(s)+r.pool.Incoming(s) >= priority/heats })
+	defer r.reserveBelow(priority / heats)()
+	r.servesLeftovers = true
+	r.serve(priority)
+	r.servesLeftovers = false
+}
+
+// reserveBelow keeps for the slices below a level the donors that could take any of them, until release is called.
+func (r *round) reserveBelow(level int) (release func()) {
+	needier := slices.DeleteFunc(r.short(), func(s *index.Slice) bool { return r.pool.Copies(s)+r.pool.Incoming(s) >= level })
 	for i := range r.takers.all {
 		t := &r.takers.all[i]
 		mayGainRoom := r.pool.Clearing() > 0 || t.evictionRests
@@ -284,11 +296,10 @@ func (r *round) serveLeftovers(priority int) {
 			return (mayGainRoom || t.fits(s, anyRoom)) && r.worthClearing(t.Peer, s)
 		})
 	}
-	r.servesLeftovers = true
-	r.serve(priority)
-	r.servesLeftovers = false
-	for i := range r.takers.all {
-		r.takers.all[i].reserved = false
+	return func() {
+		for i := range r.takers.all {
+			r.takers.all[i].reserved = false
+		}
 	}
 }
 
