@@ -91,10 +91,10 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 			CheckOwner:   owner.check,
 			CheckDrive:   func() error { return watchOwnDrive(cfg.DataDir) },
 		})
-		n.run("donor", d.donor.Run)
 		if cfg.Mirror.Any() {
 			n.run("mirror", donor.NewMirror(d.donor, cfg.Mirror).Run)
 		}
+		n.run("donor", d.donor.Run)
 		return d, nil
 	})
 }

@@ -90,8 +90,8 @@ type Donor struct {
 	notingOrphans sync.Mutex
 	// belowHeadroom means that the donor is deleting slices until the disk has its headroom free again.
 	belowHeadroom atomic.Bool
-	// mirrorBytes is the room that a Mirror still needs. It is not offered to the trackers, who would fill it with other models.
-	mirrorBytes atomic.Int64
+	// mirror is nil unless the donor has one. The room that it still needs is not offered to the trackers.
+	mirror atomic.Pointer[Mirror]
 	// sourcelessMirrorBytes is the part of that room whose slices nobody can send just now.
 	sourcelessMirrorBytes atomic.Int64
 
@@ -152,9 +152,9 @@ func (d *Donor) space() store.Space {
 
 // offeredSpace returns the part of space that the donor offers to the trackers.
 func (d *Donor) offeredSpace() store.Space {
+	mirrorBytes := d.mirrorBytes() // This comes first, or a slice that arrived in between would be neither missing nor using room.
 	space := d.space()
 	freeBytes := max(space.LimitBytes-space.UsedBytes, 0)
-	mirrorBytes := d.mirrorBytes.Load()
 	keptBytes := min(max(mirrorBytes-d.sourcelessMirrorBytes.Load(), 0), freeBytes)
 	space.LimitBytes -= keptBytes
 	// The rest of a mirror's room is offered as a retired model's is, so that it gets only promised copies with nowhere else to go.

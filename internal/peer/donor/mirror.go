@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -54,19 +55,85 @@ func (c Mirrored) Has(meta *metadata.Store, h manifest.Hash) bool {
 type Mirror struct {
 	donor  *Donor
 	models Mirrored
+	// counted is the latest count of the missing slices, or nil.
+	counted atomic.Pointer[missingCount]
+	// lostBytes adds up the mirrored slices that have left the store.
+	lostBytes atomic.Int64
 	// sample holds some of the slices that were last found missing, chosen at random.
 	sample atomic.Pointer[[]manifest.Ref]
 	// cramped and unknown limit the warnings that the models do not fit, and that a name is not in the catalogue.
 	cramped, unknown rate.Sometimes
 }
 
-// NewMirror returns a Mirror, which fetches nothing until it is Run.
+// A missingCount is the size of the slices that a mirror lacked.
+type missingCount struct {
+	bytes int64
+	// models and lostBytes are the donor's manifests, and Mirror.lostBytes, when the count began.
+	models    []*manifest.Manifest
+	lostBytes int64
+}
+
+// NewMirror returns a Mirror, which fetches nothing until it is Run. The donor keeps room for it at once, so call this before the donor runs.
 func NewMirror(d *Donor, models Mirrored) *Mirror {
-	return &Mirror{donor: d, models: models, cramped: rate.Sometimes{Interval: time.Hour}, unknown: rate.Sometimes{Interval: time.Hour}}
+	m := &Mirror{donor: d, models: models, cramped: rate.Sometimes{Interval: time.Hour}, unknown: rate.Sometimes{Interval: time.Hour}}
+	d.mirror.Store(m)
+	return m
+}
+
+// mirrorBytes returns the room that the donor's Mirror still needs, if the trackers have other models to fill it with.
+// New manifests and lost slices count at once, because the mirror's present batch of fetches can take any time.
+func (d *Donor) mirrorBytes() int64 {
+	m := d.mirror.Load()
+	if m == nil {
+		return 0
+	}
+	models := d.cfg.Metadata.Models()
+	if !slices.ContainsFunc(models, func(model *manifest.Manifest) bool { return !m.models.includes(model) }) {
+		return 0
+	}
+	if last := m.counted.Load(); last != nil && slices.Equal(last.models, models) {
+		return last.bytes + m.lostBytes.Load() - last.lostBytes
+	}
+	_, bytes := m.countMissing()
+	return bytes
+}
+
+// countMissing returns all the slices that the mirror lacks, and their size, which it records.
+func (m *Mirror) countMissing() (all []manifest.Ref, bytes int64) {
+	d := m.donor
+	count := &missingCount{models: d.cfg.Metadata.Models(), lostBytes: m.lostBytes.Load()}
+	seen := make(map[manifest.Hash]bool)
+	for _, model := range count.models {
+		if !m.models.includes(model) {
+			continue
+		}
+		for i := range model.Len() {
+			if slice := model.Slice(i); !d.cfg.Store.Has(slice.Hash) && !seen[slice.Hash] {
+				seen[slice.Hash] = true
+				all = append(all, model.Ref(i))
+				count.bytes += int64(slice.Bytes)
+			}
+		}
+	}
+	m.counted.Store(count)
+	return all, count.bytes
+}
+
+func (m *Mirror) noteLoss(e store.Event) {
+	if e.Kind != store.Dropped {
+		return
+	}
+	for _, model := range m.donor.cfg.Metadata.Models() {
+		if refs := model.Refs(e.Hash); len(refs) > 0 && m.models.includes(model) {
+			m.lostBytes.Add(int64(model.Slice(int(refs[0].Index)).Bytes))
+			return
+		}
+	}
 }
 
 // Run keeps the mirror complete, as models are published and slices are lost, until ctx ends.
 func (m *Mirror) Run(ctx context.Context) error {
+	defer m.donor.cfg.Store.Watch(m.noteLoss)()
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { m.watchSources(ctx) })
@@ -91,7 +158,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 func (m *Mirror) watchSources(ctx context.Context) {
 	d := m.donor
 	for ctxtime.Sleep(ctx, sourceCheckEvery) {
-		bytes := d.mirrorBytes.Load()
+		bytes := d.mirrorBytes()
 		if sample := m.sample.Load(); bytes > 0 && sample != nil {
 			d.sourcelessMirrorBytes.Store(int64(float64(bytes) * d.sourcelessShare(ctx, *sample, d.cfg.Trackers.Holders)))
 		} else {
@@ -134,35 +201,16 @@ func (m *Mirror) mayFetch() bool {
 	return keeping && !d.halted.Load() && d.hasDrive()
 }
 
-// missing returns a random batch of the slices that the mirror lacks, and has room for. It also sets Donor.mirrorBytes.
+// missing returns a random batch of the slices that the mirror lacks, and has room for.
 func (m *Mirror) missing() (batch []manifest.Ref) {
 	d := m.donor
 	m.warnOfUnknownNames()
-	var all []manifest.Ref
-	var missingBytes int64
-	seen := make(map[manifest.Hash]bool)
-	hasOthers := false
-	for _, model := range d.cfg.Metadata.Models() {
-		if !m.models.includes(model) {
-			hasOthers = true
-			continue
-		}
-		for i := range model.Len() {
-			if slice := model.Slice(i); !d.cfg.Store.Has(slice.Hash) && !seen[slice.Hash] {
-				seen[slice.Hash] = true
-				all = append(all, model.Ref(i))
-				missingBytes += int64(slice.Bytes)
-			}
-		}
-	}
-	if hasOthers {
-		m.donor.mirrorBytes.Store(missingBytes)
-	} else {
-		m.donor.mirrorBytes.Store(0)
-	}
+	before := d.Stats()
+	all, missingBytes := m.countMissing()
 	space := d.space()
 	roomBytes := space.LimitBytes - space.UsedBytes
-	if lackingBytes := missingBytes - max(roomBytes, 0); lackingBytes > 0 && m.mayFetch() && d.Stats().Orders == 0 {
+	noOrders := before.Orders == 0 && d.Stats() == before // An ordered slice may have counted both as missing and as using room.
+	if lackingBytes := missingBytes - max(roomBytes, 0); lackingBytes > 0 && m.mayFetch() && noOrders {
 		m.cramped.Do(func() {
 			d.cfg.Log.Warn("this mirror has no room for all of its models; give it more with `kestrel config disk SIZE`", "lacking", units.Bytes(lackingBytes))
 		})
