@@ -223,6 +223,17 @@ func (s *survey) originOf(h holding) (_ retain.Anchor, found bool) {
 	return origin, found && !denied
 }
 
+// overlooks reports whether a slice is of an unlisted version on which nobody has answered, so that only a search can find its copies.
+func (s *survey) overlooks(h holding) bool {
+	_, onOrigin := s.origins[h.Ref.Model]
+	inventoried := slices.ContainsFunc(s.inventories, func(inv inventory) bool { return inv.model.ID() == h.Ref.Model })
+	if onOrigin || inventoried {
+		return false
+	}
+	slice := s.donor.about(h.Slice.Hash)
+	return slice.Retired() || slice.Orphan()
+}
+
 // sources returns what is known of a slice's other copies.
 func (s *survey) sources(h holding) retain.Sources {
 	_, answered := s.onSeed[h.Slice.Hash]
