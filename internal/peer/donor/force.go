@@ -16,10 +16,12 @@ import (
 )
 
 const (
-	// forceLookupTimeout is how long a forced deletion waits for each of a tracker's answers, and for other holders' word.
-	forceLookupTimeout = 3 * time.Second
+	// forceFirstPatience is how long a forced deletion waits for each of a tracker's answers, and for other holders' word.
+	forceFirstPatience = 2 * time.Second
 	// forcePatience takes its place in a second try, if the first has found too few slices that are safe to delete.
 	forcePatience = 20 * time.Second
+	// forceRetryTimeout is how long it waits, in each pass of its settlement, for a holder that has been silent before.
+	forceRetryTimeout = 3 * time.Second
 	// forceSearchTimeout is how long it looks for an anchor's proofs of retired slices.
 	forceSearchTimeout = 5 * time.Second
 	// forceWatchEvery is how often it looks whether the node has been paused.
@@ -43,8 +45,6 @@ type forcing struct {
 	flawed     map[manifest.ModelID]bool
 	settlement retain.Settlement
 	unmark     func()
-	// searched means that makeWayBriefly has had its turn.
-	searched bool
 }
 
 // Force deletes slices until the donor is within a disk cap that has just been set, even if they are the swarm's last copies. Those
@@ -109,7 +109,7 @@ func (f *forcing) explore(ctx context.Context) {
 		f.deleteSafely(ctx, patience)
 		return premature
 	}
-	try(forceLookupTimeout)
+	try(forceFirstPatience)
 	if try(forcePatience) {
 		waiting, cancel := context.WithTimeout(ctx, sweepPatience)
 		defer cancel()
@@ -135,7 +135,7 @@ func (f *forcing) settle(ctx context.Context) {
 		ctxtime.Sleep(ctx, pause)
 		asked := time.Now()
 		f.found.askAgain(ctx)
-		pause = rand.N(minSettlePause + min(time.Since(asked), forceLookupTimeout))
+		pause = rand.N(minSettlePause + min(time.Since(asked), forceRetryTimeout))
 		f.delete(ctx, f.settlement.Spare(f.order(), d.forcedBytes()))
 	}
 	f.delete(ctx, f.order())
@@ -207,11 +207,15 @@ func (f *forcing) deleteSafely(ctx context.Context, patience time.Duration) {
 	cut := f.firstWorthSaving(hopeful)
 	began := time.Now()
 	f.deleteOntoOrigins(ctx, hopeful[:cut], sure, patience)
-	patience -= time.Since(began)
-	if cut < len(hopeful) || slices.ContainsFunc(hopeful, found.overlooks) {
+	patienceLeft := patience - time.Since(began)
+	needsSearch := cut < len(hopeful) || slices.ContainsFunc(hopeful, found.overlooks)
+	if needsSearch && d.cfg.Store.Room.ObsoleteBytes() > 0 {
+		if patience < forcePatience { // It may only seem so because somebody is slow to answer.
+			return
+		}
 		f.makeWayBriefly(ctx)
 	}
-	f.deleteOntoOrigins(ctx, hopeful[cut:], sure, patience)
+	f.deleteOntoOrigins(ctx, hopeful[cut:], sure, patienceLeft)
 }
 
 // firstWorthSaving returns the index of the first holding that is to outlast spare retired slices, or else their number. That is the
@@ -256,12 +260,10 @@ func (f *forcing) deleteOntoOrigins(ctx context.Context, hopeful []holding, sure
 }
 
 // makeWayBriefly is like makeWay, but returns after forceSearchTimeout, even if another search is holding it up.
-// Only the first call does anything.
 func (f *forcing) makeWayBriefly(ctx context.Context) {
-	if f.searched || !f.due(ctx) {
+	if !f.due(ctx) {
 		return
 	}
-	f.searched = true
 	d := f.donor
 	d.way.withheld.forcedSearches.Add(1)
 	defer d.way.withheld.forcedSearches.Add(-1)

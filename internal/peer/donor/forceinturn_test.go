@@ -1,10 +1,13 @@
 package donor_test
 
 import (
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 )
 
@@ -79,7 +82,14 @@ func TestAForcedCapTakesSpareRetiredSlicesBeforeTheListedOnesThatMatter(t *testi
 func TestWhatAForcedDonorHasKeptMakesWayForAFetchOnlyAfterAWhile(t *testing.T) {
 	t.Parallel()
 	_, old, live, donors := retiredAndListed(t, 4)
-	d, files := twin(t, donors[0], donor.Config{})
+	var d *donor.Donor
+	atFirstDeletion := sync.OnceValue(func() error {
+		if space := donor.OfferedSpace(d); space.ObsoleteBytes > 0 {
+			t.Errorf("it offers retired room during the forced deletion: %+v", space)
+		}
+		return nil
+	})
+	d, files := twin(t, donors[0], donor.Config{CheckOwner: atFirstDeletion})
 	files.Room.SetLimits(old.Bytes(), 0)
 	must(t, donor.Force(t.Context(), d))
 
@@ -107,5 +117,29 @@ func TestWhatAForcedDonorHasKeptYieldsToALowerCapAtOnce(t *testing.T) {
 	donor.MakeWay(d, t.Context())
 	if d.ExcessBytes() > 0 {
 		t.Errorf("it is %d bytes over its cap", d.ExcessBytes())
+	}
+}
+
+func TestAForcedCapTakesSpareOrphansBeforeLastOnes(t *testing.T) {
+	t.Parallel()
+	_, old, _, donors := retiredAndListed(t, 4)
+	var last []manifest.Hash
+	var lastBytes int64
+	for i := 0; i < old.Len(); i += 2 {
+		last = append(last, old.Slice(i).Hash)
+		lastBytes += int64(old.Slice(i).Bytes)
+		for _, other := range donors[1:] {
+			storetest.Lose(other.Store, old.Slice(i).Hash)
+		}
+	}
+	d, files := twin(t, donors[0], donor.Config{})
+	donors[0].Metadata.Forget(old.ID())
+	donor.Sweep(d, time.Now())
+	files.Room.SetLimits(lastBytes, 0)
+	must(t, donor.Force(t.Context(), d))
+	for _, hash := range last {
+		if !files.Has(hash) {
+			t.Errorf("the last copy of %s is gone", hash)
+		}
 	}
 }

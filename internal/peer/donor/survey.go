@@ -71,7 +71,7 @@ func (s *survey) askAgain(ctx context.Context) {
 			}
 		}
 	}
-	back := s.ask(ctx, silent, forceLookupTimeout)
+	back := s.ask(ctx, silent, forceRetryTimeout)
 	s.hear(append(back, s.ask(ctx, s.answered, forcePatience)...))
 }
 
