@@ -16,16 +16,21 @@ const proofBytes = 3000
 type allowance struct {
 	readBytes int
 	reads     *network.SubnetLimiter
-	upload    *network.Cap
+	upload    uploadCap
 }
 
-// smallAllowance keeps strangers from wearing a volunteer's disk.
-func smallAllowance() allowance {
-	return allowance{readBytes: 2 << 20, reads: network.NewSubnetLimiter(10, 512), upload: network.NewCap(nil)}
+// An uploadCap holds proofs to the owner's cap on upload.
+type uploadCap interface {
+	Wait(ctx context.Context, subnet netip.Prefix, n, turnBytes int) error
 }
 
-// seedsAllowance is about what an SSD reads, since repairs and owners wait for it (journal/whom-to-trust.md). Its proofs are many
-// enough to count against the owner's cap on upload.
+// smallAllowance keeps strangers from wearing a volunteer's disk. Its proofs go ahead of weights, since an eviction waits for each
+// only briefly.
+func smallAllowance(upload *rate.Limiter) allowance {
+	return allowance{readBytes: 2 << 20, reads: network.NewSubnetLimiter(10, 512), upload: network.NewPriorityCap(upload)}
+}
+
+// seedsAllowance is about what an SSD reads, since repairs and owners wait for it (journal/whom-to-trust.md).
 func seedsAllowance(upload *rate.Limiter) allowance {
 	return allowance{readBytes: 4 << 20, reads: network.NewSubnetLimiter(128, 1024), upload: network.NewCap(upload)}
 }
@@ -45,8 +50,11 @@ func spend(allowances []allowance, subnet netip.Prefix) *allowance {
 	return nil
 }
 
-// charge takes the rest of a slice's reads, and waits until its proof may be sent.
-func (a *allowance) charge(ctx context.Context, subnet netip.Prefix, sliceBytes int) error {
+// charge takes the rest of a slice's reads, and waits until its proof may be sent. No cap applies on the LAN.
+func (a *allowance) charge(ctx context.Context, subnet netip.Prefix, sliceBytes int, onLAN bool) error {
 	a.reads.Charge(subnet, (sliceBytes-1)/a.readBytes)
+	if onLAN {
+		return nil
+	}
 	return a.upload.Wait(ctx, subnet, proofBytes, proofBytes)
 }

@@ -17,14 +17,16 @@ func TestHowManySmallSlicesOneWitnessProvesWithinARepairsBound(t *testing.T) {
 	}{
 		"for a stranger":       {1, rate.Inf, 700, 720},
 		"for a trusted donor":  {2, rate.Inf, 58_000, 58_100},
-		"under a small uplink": {2, 10 * proofBytes, 800, 930},
+		"under a small uplink": {2, 10 * proofBytes, 195, 216},
+		"under a middling one": {2, 100 * proofBytes, 1950, 2016}, // Most of these come from the trusted allowance.
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			allowances := []allowance{smallAllowance(), trustedAllowance(rate.NewLimiter(c.bytesPerS, proofBytes))}[:c.allowances]
+			upload := rate.NewLimiter(c.bytesPerS, proofBytes)
+			allowances := []allowance{smallAllowance(upload), trustedAllowance(upload)}[:c.allowances]
 			subnet := netip.MustParsePrefix("198.51.100.0/24")
 			proved := 0
 			for began := time.Now(); time.Since(began) < 20*time.Second; {
-				if spent := spend(allowances, subnet); spent != nil && spent.charge(t.Context(), subnet, 2000) == nil {
+				if spent := spend(allowances, subnet); spent != nil && spent.charge(t.Context(), subnet, 2000, false) == nil {
 					proved++
 				} else {
 					time.Sleep(time.Millisecond)
@@ -35,4 +37,19 @@ func TestHowManySmallSlicesOneWitnessProvesWithinARepairsBound(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestProofsOnTheLANTakeNothingOfTheCap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		upload := rate.NewLimiter(proofBytes, proofBytes)
+		small := smallAllowance(upload)
+		for range 100 {
+			if err := small.charge(t.Context(), netip.MustParsePrefix("192.168.1.0/24"), 2000, true); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if upload.Tokens() < proofBytes {
+			t.Errorf("the cap has %.0f bytes left", upload.Tokens())
+		}
+	})
 }

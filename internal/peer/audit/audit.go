@@ -36,6 +36,9 @@ var ErrDisproved = errors.New("the audit shows that the peer does not have the s
 // errRefused reports a peer that says that it lacks a slice, or will not vouch for it.
 var errRefused = fmt.Errorf("%w", ErrDisproved)
 
+// ErrSlow reports a peer that was still answering when Claim.StopAfter had passed.
+var ErrSlow = errors.New("the peer proves its slices too slowly to be waited for")
+
 // ExcusedError reports a peer that declined to prove a slice just now, because it
 // is asked too often or has only just dropped the slice. It does not count as a failed audit.
 type ExcusedError struct{ Ref manifest.Ref }
@@ -54,6 +57,8 @@ type Claim struct {
 	Keeper bool
 	// Patience, unless it is zero, is how long the peer may take to accept the connection, and then over each sample.
 	Patience time.Duration
+	// StopAfter, unless it is zero, ends the challenge with the first answer that comes later than that.
+	StopAfter time.Duration
 }
 
 // Sample is a slice that is checked in an audit. The peer must send one randomly chosen piece of it, of LeafBytes.
@@ -76,6 +81,7 @@ func challenge(ctx context.Context, host *network.Host, claim Claim, whole bool,
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
+	began := time.Now()
 	patience := cmp.Or(claim.Patience, Timeout)
 	impatience := time.AfterFunc(patience, cancel)
 	defer impatience.Stop()
@@ -93,6 +99,9 @@ func challenge(ctx context.Context, host *network.Host, claim Claim, whole bool,
 	}
 	r := wire.NewReader(conn)
 	for i, s := range claim.Samples {
+		if overdue := claim.StopAfter > 0 && time.Since(began) > claim.StopAfter; overdue && i > 0 {
+			return ErrSlow
+		}
 		impatience.Reset(patience)
 		custody, verdict := checkAnswer(r, s, m.Spots[i].Offset, whole)
 		if err := heard(conn, s, custody, verdict); err != nil {

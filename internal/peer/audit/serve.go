@@ -54,6 +54,7 @@ type Node struct {
 
 // prover answers audits, by sending proofs that this node has the slices that were asked about.
 type prover struct {
+	host     *network.Host
 	meta     *metadata.Store
 	holdings store.Reader
 	node     Node
@@ -74,10 +75,10 @@ func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, node
 		node.Stays = node.Keeper
 	}
 	p := &prover{
-		meta: meta, holdings: holdings, node: node,
+		host: host, meta: meta, holdings: holdings, node: node,
 		samples:     network.NewSubnetLimiter(samplesPerS, sampleBurst),
 		inventories: network.NewSubnetLimiter(inventoryUnitsPerS, inventoryBurst),
-		allowances:  []allowance{smallAllowance(), trustedAllowance(node.Upload)},
+		allowances:  []allowance{smallAllowance(node.Upload), trustedAllowance(node.Upload)},
 		readers:     make(chan struct{}, maxReaders),
 	}
 	if host.Self().Role == wire.Seed {
@@ -159,7 +160,7 @@ func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
 		}
 		answer := []wire.Message{&wire.Refuse{Ref: spot.Ref}}
 		if read != nil && spot.Offset < slice.Bytes {
-			if err := spent.charge(ctx, to.Subnet(), slice.Bytes); err != nil {
+			if err := spent.charge(ctx, to.Subnet(), slice.Bytes, p.host.OnLAN(to)); err != nil {
 				return err
 			}
 			custody := p.node.Custody(slice.Hash)

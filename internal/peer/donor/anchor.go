@@ -76,7 +76,8 @@ func (d *Donor) askAnchor(ctx context.Context, e errand, patience time.Duration,
 	}
 	ctx, cancel := context.WithTimeout(ctx, challengeTimeout)
 	defer cancel()
-	testimony, err := d.examineWitness(ctx, audit.Claim{Peer: e.Peer, Samples: e.samples, Keeper: !d.isSeed(e.Peer.ID), Patience: patience})
+	claim := audit.Claim{Peer: e.Peer, Samples: e.samples, Keeper: !d.isSeed(e.Peer.ID), Patience: patience, StopAfter: e.stopAfter}
+	testimony, err := d.examineWitness(ctx, claim)
 	if answered := err == nil || len(testimony.Proved) > 0; answered && d.isSeed(e.Peer.ID) {
 		d.way.withheld.hear(e.Peer.ID, true)
 	}

@@ -80,35 +80,40 @@ type census struct {
 	held map[manifest.Hash]holding
 	// outdated means that some slice has become scarcer, or been refused, since the last call of remaining.
 	outdated bool
+	// scarcer holds the slices that have become so since then. Several anchors may prove the same one.
+	scarcer map[manifest.Hash]bool
 }
 
 func newCensus(d *Donor, held []holding) *census {
-	c := &census{donor: d, held: make(map[manifest.Hash]holding, len(held))}
+	c := &census{donor: d, held: make(map[manifest.Hash]holding, len(held)), scarcer: make(map[manifest.Hash]bool)}
 	for _, h := range held {
 		c.held[h.Slice.Hash] = h
 	}
 	return c
 }
 
-// lookAgain returns those of some slices that have become scarcer. It records only such changes, so that a round comes to an end even
-// if the trackers disagree.
+// lookAgain returns those of some slices that have become scarcer since they were planned, or all if ctx has ended. It records only
+// such changes, so that a round comes to an end even if the trackers disagree.
 func (c *census) lookAgain(ctx context.Context, samples []audit.Sample) map[manifest.Hash]bool {
 	if c == nil {
 		return nil
 	}
 	d := c.donor
-	ctx, cancel := context.WithTimeout(ctx, relookTimeout)
+	lookup, cancel := context.WithTimeout(ctx, relookTimeout)
 	defer cancel()
-	fresh := d.inOrder(lookUp(ctx, samples, d.cfg.Trackers.Holders), d.sourcesIfProved)
+	fresh := d.inOrder(lookUp(lookup, samples, d.cfg.Trackers.Holders), d.sourcesIfProved)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	scarcer := make(map[manifest.Hash]bool)
 	for _, h := range fresh {
 		if hash := h.Slice.Hash; h.place.ScarcerThan(c.held[hash].place) {
-			scarcer[hash] = true
+			c.scarcer[hash] = true
 			c.held[hash] = h
 			c.outdated = true
 		}
+	}
+	scarcer := make(map[manifest.Hash]bool)
+	for _, s := range samples {
+		scarcer[s.Slice.Hash] = c.scarcer[s.Slice.Hash] || ctx.Err() != nil
 	}
 	return scarcer
 }
@@ -133,6 +138,7 @@ func (c *census) remaining() (held []holding) {
 		return nil
 	}
 	c.outdated = false
+	clear(c.scarcer)
 	files := c.donor.cfg.Store
 	for hash, h := range c.held {
 		if files.Has(hash) && !files.Imports.Linked(hash) {

@@ -66,6 +66,10 @@ type errand struct {
 	census *census
 	// refuses, if it is set, is called with each slice that the anchor says that it cannot prove.
 	refuses func(manifest.Hash)
+	// progress, if it is set, is shared with other errands, which may have the same slices.
+	progress *progress
+	// stopAfter is audit.Claim.StopAfter.
+	stopAfter time.Duration
 }
 
 func errandsOf(plan []retain.Deletion) (errands []errand) {
@@ -95,11 +99,15 @@ func (d *Donor) deleteProved(ctx context.Context, e errand, purpose retain.Purpo
 	}
 	left := e.samples
 	for heard := time.Now(); len(left) > 0 && err == nil && lackingBytes() > 0; {
+		if left = e.progress.reorder(left); len(left) == 0 {
+			break
+		}
 		batch := firstBatch(left)
+		answered := e.progress.ask(batch)
 		scarcer := make(map[manifest.Hash]bool)
 		proved := make(map[manifest.Hash]bool)
 		var lookedAt time.Time
-		err = d.askAnchor(ctx, errand{Anchor: e.Anchor, samples: batch}, patience, func(proof retain.Proof) bool {
+		err = d.askAnchor(ctx, errand{Anchor: e.Anchor, samples: batch, stopAfter: e.stopAfter}, patience, func(proof retain.Proof) bool {
 			provedAny = true
 			proved[proof.Hash] = true
 			if time.Since(lookedAt) > relookEvery {
@@ -114,6 +122,7 @@ func (d *Donor) deleteProved(ctx context.Context, e errand, purpose retain.Purpo
 			}
 			return lackingBytes() > 0
 		})
+		answered(proved)
 		if heardAll := err == nil && lackingBytes() > 0; heardAll && e.refuses != nil {
 			for _, s := range batch {
 				if !proved[s.Slice.Hash] {

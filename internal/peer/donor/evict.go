@@ -30,6 +30,7 @@ type evictor struct {
 	// deletions take turns.
 	examine sync.Mutex
 	silent  silentWitnesses
+	paces   paces[wire.PeerID]
 }
 
 // evict is evictWith for an order of the leader's.
@@ -96,7 +97,7 @@ func (d *Donor) evictWith(ctx context.Context, series *evictor, e wire.Eviction)
 	defer d.cfg.Trackers.Deleting(slice.Hash)()
 	var proofs []retain.Proof
 	if needsQuorum {
-		if proofs = d.gatherProofs(ctx, step, claims, &series.silent, yield); len(proofs) < wire.Floor {
+		if proofs = d.gatherProofs(ctx, step, claims, series, yield); len(proofs) < wire.Floor {
 			return false
 		}
 	}
@@ -135,9 +136,9 @@ func (d *Donor) quorumClaims(ctx context.Context, step retain.Step, sample audit
 }
 
 // gatherProofs returns the testimony of up to three (wire.Floor) of the given donors that they have a slice. It examines only that
-// many witnesses at once. If some are late, it calls yield, so that other evictions can go on, and examines further witnesses in
-// their place.
-func (d *Donor) gatherProofs(ctx context.Context, step retain.Step, claims []audit.Claim, silent *silentWitnesses, yield func()) (proofs []retain.Proof) {
+// many witnesses at once, and slow ones last. If some are late, it calls yield, so that other evictions can go on, and examines
+// further witnesses in their place.
+func (d *Donor) gatherProofs(ctx context.Context, step retain.Step, claims []audit.Claim, series *evictor, yield func()) (proofs []retain.Proof) {
 	// All the donors that are asked to prove their copies share one deadline, so that the first proof is still recent when the last
 	// one arrives.
 	ctx, cancel := context.WithTimeout(ctx, audit.Timeout)
@@ -147,6 +148,7 @@ func (d *Donor) gatherProofs(ctx context.Context, step retain.Step, claims []aud
 		witness wire.PeerID
 		err     error
 	}
+	slowLast(&series.paces, claims, func(c audit.Claim) wire.PeerID { return c.Peer.ID })
 	verdicts := make(chan verdict, len(claims))
 	late := time.After(lateProof)
 	pending := make(map[wire.PeerID]bool)
@@ -157,20 +159,23 @@ func (d *Donor) gatherProofs(ctx context.Context, step retain.Step, claims []aud
 			pending[claim.Peer.ID] = true
 			go func() {
 				testimony, err := d.examineWitness(ctx, claim)
+				if len(testimony.Proved) > 0 {
+					series.paces.note(claim.Peer.ID, time.Since(testimony.At))
+				}
 				verdicts <- verdict{testimony, claim.Peer.ID, err}
 			}()
 		}
 		select {
 		case <-late:
 			for witness := range pending {
-				silent.add(witness)
+				series.silent.add(witness)
 			}
 			wanted += len(pending)
 			yield()
 		case v := <-verdicts:
 			delete(pending, v.witness)
 			if v.err == nil {
-				silent.remove(v.witness)
+				series.silent.remove(v.witness)
 			}
 			if len(v.Proved) == 0 {
 				d.cfg.Log.Debug("another donor did not prove that it has a slice that this donor wants to delete", "witness", v.witness, "error", v.err)

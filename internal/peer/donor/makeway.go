@@ -2,6 +2,7 @@ package donor
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -54,6 +55,7 @@ const (
 // A wayMaker is the state of a donor's search for obsolete slices that it may delete.
 type wayMaker struct {
 	withheld withholding
+	paces    paces[retain.AnchorID]
 
 	// mu is held during a search, and guards the other fields.
 	mu sync.Mutex
@@ -225,6 +227,7 @@ func (d *Donor) nextCandidates(bytes int64, least int) (candidates []audit.Sampl
 }
 
 // makeWayFrom asks the candidates' anchors in turn, and deletes those that one of them proves, while room is lacking.
+// An anchor that turns out to be slow goes to the end of the line, where it is waited for.
 func (d *Donor) makeWayFrom(ctx context.Context, candidates []audit.Sample) {
 	lookup, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
@@ -237,9 +240,21 @@ func (d *Donor) makeWayFrom(ctx context.Context, candidates []audit.Sample) {
 		plan = append(plan, d.deletionOf(h, d.ofAnotherStage))
 	}
 	unasked := make(map[manifest.Hash]bool)
-	for _, e := range errandsOf(plan) {
+	line := errandsOf(plan)
+	slowLast(&d.way.paces, line, errand.ID)
+	for i := range len(line) - 1 {
+		line[i].stopAfter = firstPatience
+	}
+	for ; len(line) > 0; line = line[1:] {
+		e := line[0]
 		e.samples = slices.DeleteFunc(e.samples, func(s audit.Sample) bool { return !d.cfg.Store.Has(s.Slice.Hash) })
-		if len(e.samples) > 0 && d.lackingBytes() > 0 && !d.tryAnchor(ctx, e) {
+		if len(e.samples) == 0 || d.lackingBytes() <= 0 {
+			continue
+		}
+		if settled, slow := d.tryAnchor(ctx, e); slow {
+			e.stopAfter = 0
+			line = append(line, e)
+		} else if !settled {
 			for _, s := range e.samples {
 				unasked[s.Slice.Hash] = true
 			}
@@ -269,8 +284,9 @@ func (d *Donor) putBack(candidates []audit.Sample) {
 	}
 }
 
-// tryAnchor runs an errand, unless its anchor has kept the search waiting. It returns false if the anchor is to be asked later.
-func (d *Donor) tryAnchor(ctx context.Context, e errand) (settled bool) {
+// tryAnchor runs an errand, unless its anchor has kept the search waiting. Unless settled is true, the anchor is to be asked later.
+// If slow is true, the errand's stopAfter has cut it short.
+func (d *Donor) tryAnchor(ctx context.Context, e errand) (settled, slow bool) {
 	w := &d.way
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -283,25 +299,28 @@ func (d *Donor) tryAnchor(ctx context.Context, e errand) (settled bool) {
 		}
 	}()
 	fails := func(patience time.Duration) bool {
+		began := time.Now()
 		provedAny, err := d.deleteProved(ctx, e, retain.MakeWay, patience)
 		if provedAny {
 			w.withheld.shorten()
+			w.paces.note(e.ID(), time.Since(began)/time.Duration(len(e.samples)))
 		}
-		w.answered[e.Peer.ID] = err == nil
-		return err != nil
+		slow = errors.Is(err, audit.ErrSlow)
+		w.answered[e.Peer.ID] = err == nil || slow
+		return err != nil && !slow
 	}
 	switch id := e.ID(); {
 	case w.failed[id]:
 	case w.patient || e.OnWeb():
 		w.failed[id] = fails(witnessTimeout) && ctx.Err() == nil
-		return ctx.Err() == nil
+		return ctx.Err() == nil, slow
 	case w.late[id]:
-		return false
+		return false, false
 	default:
 		w.late[id] = fails(firstPatience)
-		return !w.late[id]
+		return !w.late[id], slow
 	}
-	return true
+	return true, false
 }
 
 // ofAnotherStage reports whether an anchor is not asked at this stage of the search. Where donors are trusted, they are asked first,

@@ -6,13 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -78,8 +75,8 @@ type shedding struct {
 }
 
 type refusal struct {
-	seed retain.AnchorID
-	hash manifest.Hash
+	anchor retain.AnchorID
+	hash   manifest.Hash
 }
 
 func newShedding() *shedding {
@@ -254,41 +251,6 @@ func (d *Donor) shed(ctx context.Context, rounds *shedding) (stuck bool) {
 	}
 	d.handOn(held)
 	return stuck || d.DeleteErr() != nil
-}
-
-// shedOntoAnchors deletes the slices that their anchors prove, and counts a failure for each anchor that proves none.
-func (d *Donor) shedOntoAnchors(ctx context.Context, plan []retain.Deletion, known *census, rounds *shedding) {
-	failures := rounds.failures
-	var (
-		mu        sync.Mutex
-		examining errgroup.Group
-	)
-	examining.SetLimit(witnessesAtOnce)
-	slow := maps.Clone(failures)
-	for _, e := range errandsOf(plan) {
-		e.census = known
-		patience := witnessTimeout
-		if slow[e.ID()] > 0 {
-			patience = challengeTimeout
-		}
-		if d.isSeed(e.Peer.ID) {
-			e.refuses = func(hash manifest.Hash) {
-				rounds.refusals.Store(refusal{e.ID(), hash}, true)
-				known.outdate()
-			}
-		}
-		examining.Go(func() error {
-			provedAny, err := d.deleteProved(ctx, e, retain.Shed, patience)
-			if onlyRefused := err == nil && e.refuses != nil; !provedAny && !onlyRefused {
-				d.cfg.Log.Debug("a holder did not prove that it has the slices that this donor wants to delete", "holder", e.Anchor, "error", err)
-				mu.Lock()
-				defer mu.Unlock()
-				failures[e.ID()]++
-			}
-			return nil
-		})
-	}
-	_ = examining.Wait() // No goroutine of the group returns an error.
 }
 
 // sheddable returns the slices that can be shed, in the order in which they are to go.

@@ -48,6 +48,8 @@ type Deletion struct {
 	Ref     manifest.Ref
 	Slice   manifest.Slice
 	Anchors []Anchor
+	// Possible, which Plan sets, lists every anchor that it had to choose from.
+	Possible []Anchor
 }
 
 // Plan takes the first candidates that have an anchor, until they free needBytes, and names one anchor for each. It prefers those
@@ -75,7 +77,7 @@ func Plan(candidates iter.Seq[Deletion], needBytes int64, failures map[AnchorID]
 		})
 		chosen[best.ID()]++
 		needBytes -= int64(c.Slice.Bytes)
-		plan = append(plan, Deletion{c.Ref, c.Slice, []Anchor{best}})
+		plan = append(plan, Deletion{c.Ref, c.Slice, []Anchor{best}, c.Anchors})
 	}
 	return plan
 }

@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
@@ -46,6 +48,8 @@ type Node struct {
 	Host     *network.Host
 	Metadata *metadata.Store
 	Store    *store.Store
+	// Upload caps the node's proofs. It begins with no limit.
+	Upload *rate.Limiter
 	// Holdings is the slices that the node serves, after any Disguise.
 	Holdings      store.Reader
 	TrackerClient *trackerclient.Client
@@ -112,8 +116,9 @@ func (n *Node) Start() *Node {
 		holdings = n.Disguise(holdings)
 	}
 	n.Holdings = holdings
+	n.Upload = rate.NewLimiter(rate.Inf, 1)
 	n.TrackerClient = trackerclient.New(trackerclient.Config{
-		Host: n.Host, Metadata: n.Metadata, Holdings: holdings, VoucherFile: filepath.Join(n.Dir, "voucher"), Served: n.served,
+		Host: n.Host, Metadata: n.Metadata, Holdings: holdings, VoucherFile: filepath.Join(n.Dir, "voucher"), Served: n.served, Upload: n.Upload,
 	})
 	n.Exchange = exchange.New(exchange.Config{Host: n.Host, Trackers: n.TrackerClient, Metadata: n.Metadata, Reader: holdings, Store: n.Store})
 	if n.role == wire.Donor {
