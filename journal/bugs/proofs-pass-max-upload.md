@@ -1,12 +1,12 @@
-# A donor's proofs and other messages take it over its `max-upload`
+# A donor's proofs took it over its `max-upload`
 
-**Open.** A fix was built, and undone.
+**Fixed,** at the second try. Messages that carry no weights stay outside the cap.
 
 **Found by** outside storms, in which capped donors sent up to 55% over the cap on the wire for 20 s.
 
 **How it showed.** A donor left while the seed was dead. A witness with a cap of 200 kbit/s sent 502 for ten seconds.
 
-**Cause.** A proof carries 1 kB of weights. A witness sends each network 512 proofs at once, and 10 a second, without asking the limiter.
+**Cause.** A proof carries 1 kB of weights. A witness sent each network 512 proofs at once, and 10 a second, without asking the limiter.
 
 That is only a part of the storms' excess. We ran the start of one again, once, with a build that counted what each donor wrote. These are kbit/s, for the two donors with caps of 1 and 2 Mbit/s.
 
@@ -24,6 +24,28 @@ The last five rows are no weights, and `max-upload` has never covered them. They
 
 In five storms, the counter of weights ran over a second ahead of the cap twice. Both times an `import` had just ended in that process. The counter includes what a machine's own nodes pass to each other, which is the likely cause; that was not shown by itself.
 
+**Fix.** A donor's proofs count against its cap, except on the LAN. They go ahead of weights up to half of it, and beyond that use only what weights leave idle.
+The script's witness sends 70 kbit/s where it sent 500. Audits stay outside the cap, since a wait could fail one.
+
+That makes some witnesses slow, so a donor no longer waits for one that another can replace.
+
+- Shedding asks anchors side by side. Each second it deals the unproved slices again, to idle anchors. Relayed ones join after 10 s, and a web server then too if under 1 MB/s has been proved.
+  No slice is taken from its first share, and a plan ends with those shares, so it never lasts longer than before.
+- Evictions and the search for retired room ask in turn. They remember each witness's pace for a minute, and ask slow ones last. The search sends an anchor that is still proving after a second to the end of its line.
+
+**Cost.** These are single runs, with slices of about 20 kB.
+
+| case | before | after |
+|---|---|---|
+| 1,120 slices shed, one of four anchors at 100 kbit/s | 2.1 s | 2.3 s (over 20 s with the cap alone) |
+| the same with no seed, and the quick anchors only through a relay | 43 s | 13 s |
+| 360 slices shed, a witness at 100 kbit/s and a web server | 2 s | 12 s |
+| a leave of 1,210 slices, all three anchors at 200 kbit/s | under 15 s | 94 s |
+| a repair with 51 evictions, every witness at 200 kbit/s | 30 s | 19 s |
+| the same at 50 kbit/s | 18 s | 50 s |
+
+A capped witness proves 40 slices a second for each Mbit/s, or 20 while it is busy. Nobody takes over while 16 slow anchors are being asked at once.
+
 **Tried.** In 1ec0fda3, proofs went ahead of weights, and took at most half of the cap. The witness then sent under 100 kbit/s, and evictions under twelve chats were as quick as before.
 But an outside test showed that one enrolled donor with a cap of 200 kbit/s then held up another's lowered `disk`, which had taken 4 s, although the seed and two uncapped witnesses had every slice. `retain.Plan` deals equal shares, and a slow witness never fails. So we undid it.
 
@@ -31,7 +53,8 @@ Letting proofs queue with weights held the cap too (106 kbit/s). But each would 
 
 **Rejected on paper.** If proofs were only charged afterwards, one stranger could take 240 kbit/s from weights, and a burst would stall a donor of 1 Mbit/s for 12 s.
 Charging all of the table to the cap would take a quarter to a third of such a donor's weights, and could not hold a cap below 300 kbit/s at all.
+A capped witness could answer "busy" at once. But that fails an eviction which needs it, and shedding would leave its share to the next round, which deals it one again.
 
-**What to try.** Restore 1ec0fda3, and have quick anchors take over a slow one's share. Keep a test that the trusted allowance obeys the cap, which that commit lost.
-
-**Test.** The script of this name, which is expected to fail.
+**Test.** `TestADonorsProofsCountAgainstItsCapOnUpload`, `TestQuickAnchorsTakeOverFromACappedWitness`, `TestARetiredModelMakesWayPastACappedWitness`, `TestEvictionsPassOverACappedWitness`,
+`TestASecondProofDoesNotDeleteASliceThatTheFirstSpared` and `TestHowManySmallSlicesOneWitnessProvesWithinARepairsBound`.
+The scripts are the one of this name, `record/capped-witness-holds-up-another-donor` and `proofs/capped-witness-hides-a-quick-web-server`.

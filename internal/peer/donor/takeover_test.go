@@ -16,6 +16,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// maxProofs is well below a capped witness's equal share in these tests, and well above what it takes to find that it is slow.
+const maxProofs = 24
+
 // A cappedWitness is a donor that counts the slices which it verifies for others.
 type cappedWitness struct {
 	*trackertest.Node
@@ -83,10 +86,9 @@ func TestQuickAnchorsTakeOverFromACappedWitness(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, m, donors, capped := withCappedWitness(t, 1, 32)
+			s, m, donors, capped := withCappedWitness(t, 1, 40)
 			capped.slowDown(t, time.Second, donors[0], m)
 			shrink(donors[0])
-			const maxProofs = 12
 			s.Await("the donor is empty", func() bool { return len(donors[0].Store.List()) == 0 || capped.proofs.Load() > maxProofs })
 			if n := capped.proofs.Load(); n > maxProofs {
 				t.Errorf("the donor waited for %d of the capped witness's proofs, although the seed has every slice", n)
@@ -125,10 +127,10 @@ func TestARetiredModelMakesWayPastACappedWitness(t *testing.T) {
 	s, m, donors, capped := withCappedWitness(t, 2, 64)
 	d := donors[0]
 	withdraw(t, s, d, "m")
-	capped.slowDown(t, time.Second/4, d, m)
+	capped.slowDown(t, 3*time.Second/4, d, m)
 	d.Store.Room.SetLimits(1, 0)
-	s.Await("the donor is empty", func() bool { return len(d.Store.List()) == 0 || capped.proofs.Load() >= wire.MaxHashedSpots })
-	if n := capped.proofs.Load(); n >= wire.MaxHashedSpots {
+	s.Await("the donor is empty", func() bool { return len(d.Store.List()) == 0 || capped.proofs.Load() > maxProofs })
+	if n := capped.proofs.Load(); n > maxProofs {
 		t.Errorf("the donor waited for %d of the capped witness's proofs, although another has every slice", n)
 	}
 }
@@ -148,8 +150,41 @@ func TestEvictionsPassOverACappedWitness(t *testing.T) {
 		if lowest.Store.Has(m.Slice(i).Hash) {
 			t.Fatalf("slice %d was not evicted", i)
 		}
-		if n := capped.proofs.Load(); n > int64(3*len(donors)) { // Each donor has to find out for itself.
+		if n := capped.proofs.Load(); n > maxProofs {
 			t.Fatalf("%d evictions waited for the capped witness, although three others have every slice", n)
+		}
+	}
+}
+
+func TestForceLosesNothingWhenTheOnlyOtherHolderIsCapped(t *testing.T) {
+	t.Parallel()
+	s, m, donors, capped := withCappedWitness(t, 1, 24)
+	d := donors[0]
+	withdraw(t, s, d, "m")
+	capped.slowDown(t, 3*time.Second/4, d, m)
+	for i := 0; i < m.Len(); i += 2 {
+		storetest.Lose(capped.Store, m.Slice(i).Hash)
+	}
+	d.Store.Room.SetLimits(m.Bytes()-int64(m.Len()/2)*trackertest.SliceBytes, 0)
+	must(t, donor.Force(t.Context(), d.Donor))
+	if lost := lostSlices(m, []*trackertest.Node{d, capped.Node}); lost > 0 || d.Donor.ExcessBytes() > 0 {
+		t.Errorf("%d slices have no copy left, and it is %d bytes over its cap", lost, d.Donor.ExcessBytes())
+	}
+}
+
+func TestASecondProofDoesNotDeleteASliceThatTheFirstSpared(t *testing.T) {
+	t.Parallel()
+	s, m, donors := untrusted(t, 2)
+	d, files := twin(t, donors[0], donor.Config{})
+	carryOut := donor.PlanToShedAll(t.Context(), d, s.Seed.Host.Self())
+	scarce := m.Slice(3).Hash
+	donors[1].Donor.Halt("it is not to fetch again what it loses")
+	storetest.Lose(donors[1].Store, scarce)
+	s.Await("the tracker has heard", func() bool { return s.Trackers[0].Tracker.Status().Models[0].ByCopies[1] == 1 })
+	files.Room.SetLimits(1, 0)
+	for proof := range 2 {
+		if carryOut(); !files.Has(scarce) {
+			t.Fatalf("proof %d deleted the last donated copy", proof+1)
 		}
 	}
 }
