@@ -94,13 +94,19 @@ func (p *prover) serve(conn network.Conn) {
 	r.FieldLimit = maxChallengeBytes
 	r.Weights = wire.RefuseWeights
 	m, _ := r.Read()
+	// A question whose asker has hung up gives up its place at the cap on upload.
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
+	go func() {
+		defer cancel()
+		_, _ = r.Read() // Nothing follows a question.
+	}()
 	var err error
 	switch m := m.(type) {
 	case *wire.Have:
 		err = wire.Write(conn, p.inventory(conn, m.Model)...)
 	case *wire.Challenge:
 		if m.Whole {
-			err = p.testify(conn, m)
+			err = p.testify(ctx, conn, m)
 		} else {
 			err = wire.Write(conn, p.answer(conn, m)...)
 		}
@@ -108,7 +114,7 @@ func (p *prover) serve(conn network.Conn) {
 		return
 	}
 	if err == nil {
-		_, _ = r.Read() // Wait for the other end to hang up, since closing first could cut the answer short.
+		<-ctx.Done() // Wait for the other end to hang up, since closing first could cut the answer short.
 	}
 }
 
@@ -141,9 +147,7 @@ func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.M
 }
 
 // testify answers a donor that wants to delete its own copies. Each slice's answer is sent as soon as the slice has been read.
-func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
-	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
-	defer cancel()
+func (p *prover) testify(ctx context.Context, to network.Conn, c *wire.Challenge) error {
 	allowances := p.allowances
 	if signed := p.meta.Catalog(); !signed.Trusts(signed.Credential(to.Remote(), catalog.Key(to.Ticket()))) {
 		allowances = allowances[:1]
