@@ -54,6 +54,7 @@ type Node struct {
 
 // prover answers audits, by sending proofs that this node has the slices that were asked about.
 type prover struct {
+	host     *network.Host
 	meta     *metadata.Store
 	holdings store.Reader
 	node     Node
@@ -74,10 +75,10 @@ func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, node
 		node.Stays = node.Keeper
 	}
 	p := &prover{
-		meta: meta, holdings: holdings, node: node,
+		host: host, meta: meta, holdings: holdings, node: node,
 		samples:     network.NewSubnetLimiter(samplesPerS, sampleBurst),
 		inventories: network.NewSubnetLimiter(inventoryUnitsPerS, inventoryBurst),
-		allowances:  []allowance{smallAllowance(), trustedAllowance(node.Upload)},
+		allowances:  []allowance{smallAllowance(node.Upload), trustedAllowance(node.Upload)},
 		readers:     make(chan struct{}, maxReaders),
 	}
 	if host.Self().Role == wire.Seed {
@@ -93,13 +94,19 @@ func (p *prover) serve(conn network.Conn) {
 	r.FieldLimit = maxChallengeBytes
 	r.Weights = wire.RefuseWeights
 	m, _ := r.Read()
+	// A question whose asker has hung up gives up its place at the cap on upload.
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
+	go func() {
+		defer cancel()
+		_, _ = r.Read() // Nothing follows a question.
+	}()
 	var err error
 	switch m := m.(type) {
 	case *wire.Have:
 		err = wire.Write(conn, p.inventory(conn, m.Model)...)
 	case *wire.Challenge:
 		if m.Whole {
-			err = p.testify(conn, m)
+			err = p.testify(ctx, conn, m)
 		} else {
 			err = wire.Write(conn, p.answer(conn, m)...)
 		}
@@ -107,7 +114,7 @@ func (p *prover) serve(conn network.Conn) {
 		return
 	}
 	if err == nil {
-		_, _ = r.Read() // Wait for the other end to hang up, since closing first could cut the answer short.
+		<-ctx.Done() // Wait for the other end to hang up, since closing first could cut the answer short.
 	}
 }
 
@@ -140,9 +147,7 @@ func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.M
 }
 
 // testify answers a donor that wants to delete its own copies. Each slice's answer is sent as soon as the slice has been read.
-func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
-	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
-	defer cancel()
+func (p *prover) testify(ctx context.Context, to network.Conn, c *wire.Challenge) error {
 	allowances := p.allowances
 	if signed := p.meta.Catalog(); !signed.Trusts(signed.Credential(to.Remote(), catalog.Key(to.Ticket()))) {
 		allowances = allowances[:1]
@@ -159,7 +164,7 @@ func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
 		}
 		answer := []wire.Message{&wire.Refuse{Ref: spot.Ref}}
 		if read != nil && spot.Offset < slice.Bytes {
-			if err := spent.charge(ctx, to.Subnet(), slice.Bytes); err != nil {
+			if err := spent.charge(ctx, to.Subnet(), slice.Bytes, p.host.OnLAN(to)); err != nil {
 				return err
 			}
 			custody := p.node.Custody(slice.Hash)
