@@ -272,6 +272,10 @@ It has been replaced, but what these pages found about swarms still holds.
 - [seeds](leads/seeds.md): Leads on seeds, forks and revocations.
 - [capped-witnesses](leads/capped-witnesses.md): Capped proofs, and publishing under a cap.
 - [settling](leads/settling.md): Forced donors and retired versions.
+- [crowded-storms](leads/crowded-storms.md): Four recorded storms on dd2982e7.
+- [everyday-commands](leads/everyday-commands.md): Leads, and what held: a chatter's everyday commands (at dd2982e7).
+- [forced-in-turn](leads/forced-in-turn.md): Forced deletion in turn: other runs, and leads.
+- [old-folders](leads/old-folders.md): Old folders, recovery and a mixed swarm: what held, and leads (at dd2982e7).
 
 ## Bugs
 
@@ -289,11 +293,8 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [cut-doubtful-quotation-makes-the-call](bugs/cut-doubtful-quotation-makes-the-call.md): A limit that cuts a quotation with a doubtful opening makes its call.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
 - [donors-forced-together-lose-a-retired-version](bugs/donors-forced-together-lose-a-retired-version.md): Donors that are forced a second apart lose half of a retired version that would have fitted.
-- [imports-keep-a-donor-from-leaving](bugs/imports-keep-a-donor-from-leaving.md): With the seed away, a donor cannot leave while the other holders have only imported the model.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [old-witnesses-stall-a-repair](bugs/old-witnesses-stall-a-repair.md): During an upgrade, with the seed dead, an upgraded donor's spare copies do not make way for a repair.
-- [proofs-pass-max-upload](bugs/proofs-pass-max-upload.md): A donor's proofs and other messages take it over its `max-upload`.
-- [quitting-the-browser-loses-the-words-shown](bugs/quitting-the-browser-loses-the-words-shown.md): Quitting the browser during a reply loses the words that were shown.
 - [refused-change-from-a-spare-stops-a-model](bugs/refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model until `catch-up`.
 - [refused-change-stops-a-model-at-the-second-tracker](bugs/refused-change-stops-a-model-at-the-second-tracker.md): A change that the swarm has refused stops a model at the second tracker.
 - [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle or slow donor, or a tracker that lies.
@@ -799,6 +800,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [imported-file-is-an-anchor](bugs/imported-file-is-an-anchor.md): Donors deleted their copies on the word of a file that another program may delete.
 - [imported-header-evicted](bugs/imported-header-evicted.md): A model that was imported from a file with another header stopped working offline once the cache filled.
 - [importer-cannot-leave-without-a-tracker](bugs/importer-cannot-leave-without-a-tracker.md): With no tracker, an importer's `leave` failed beside a running seed.
+- [imports-keep-a-donor-from-leaving](bugs/imports-keep-a-donor-from-leaving.md): With the seed away, a donor could not leave while the other holders had only imported the model.
 - [init-keeps-restored-tracker-key](bugs/init-keeps-restored-tracker-key.md): `init` kept a tracker's earlier key if the seed's key was missing.
 - [inline-argument-swallows-next](bugs/inline-argument-swallows-next.md): An indented Qwen3.5 argument that closed on its own line swallowed the next.
 - [inline-reasoning-changes-version](bugs/inline-reasoning-changes-version.md): A client that sent reasoning back within the content was moved to other weights.
@@ -952,6 +954,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [min-length-frees-required-call](bugs/min-length-frees-required-call.md): After a string with a `minLength`, the grammar of a required call enforced nothing.
 - [mirror-at-home-is-never-asked](bugs/mirror-at-home-is-never-asked.md): A volunteer's hub mirror on their own network was never used.
 - [mirror-keeps-room-for-slices-with-no-source](bugs/mirror-keeps-room-for-slices-with-no-source.md): A nearly empty mirror took no repair while its own model had no source.
+- [mirror-loses-its-room-to-another-model](bugs/mirror-loses-its-room-to-another-model.md): A new mirror lost its model's room to another model.
 - [mirrors-pin-spare-copies](bugs/mirrors-pin-spare-copies.md): Beside a mirror or an imported file, some spare copies never made way.
 - [mismatched-parts-are-published](bugs/mismatched-parts-are-published.md): `publish` signed parts of a split model that did not belong together.
 - [misplaced-field-is-dropped](bugs/misplaced-field-is-dropped.md): A question, a result or a tool's parameters in a neighbouring field was dropped.
@@ -1101,6 +1104,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [private-run-fetches-from-a-housemate](bugs/private-run-fetches-from-a-housemate.md): `run --private` fetched from a housemate's donor that had a forwarded port.
 - [processes-each-take-the-whole-max-download](bugs/processes-each-take-the-whole-max-download.md): Separate processes on one data folder each took the whole `max-download`.
 - [processes-each-take-the-whole-max-upload](bugs/processes-each-take-the-whole-max-upload.md): Separate processes on one data folder each took the whole `max-upload`.
+- [proofs-pass-max-upload](bugs/proofs-pass-max-upload.md): A donor's proofs took it over its `max-upload`.
 - [proxy-hides-why-plain-http-fails](bugs/proxy-hides-why-plain-http-fails.md): Behind `HTTP_PROXY`, a site that needs its name failed with a bare 404.
 - [prune-after-rollback-deletes-model](bugs/prune-after-rollback-deletes-model.md): `rm --withdrawn` deleted a version that the operator had listed again.
 - [prune-frees-nothing-in-two-swarms](bugs/prune-frees-nothing-in-two-swarms.md): `rm --withdrawn` could not free a model that two swarms had both withdrawn.
@@ -1127,6 +1131,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [quantising-hides-an-overflow](bugs/quantising-hides-an-overflow.md): In a quantised model, an overflow gave a wrong reply with status 200.
 - [quic-guard-closes-honest-connections](bugs/quic-guard-closes-honest-connections.md): The guard on QUIC could close an honest connection that had many requests behind one lost packet.
 - [quit-key-leaves-no-echo](bugs/quit-key-leaves-no-echo.md): The terminal's quit key, pressed during a reply, left it without echo.
+- [quitting-the-browser-loses-the-words-shown](bugs/quitting-the-browser-loses-the-words-shown.md): Quitting the browser during a reply lost the words that were shown.
 - [quoted-call-fails-the-reply](bugs/quoted-call-fails-the-reply.md): A tool call that was quoted on several lines failed the reply.
 - [quoted-call-in-a-tag-is-made](bugs/quoted-call-in-a-tag-is-made.md): A call that Llama only quoted was made again, if a tag, a bracket or a comma ended its line.
 - [quoted-call-is-made](bugs/quoted-call-is-made.md): A tool call that the model only quoted, with the real token, was made.

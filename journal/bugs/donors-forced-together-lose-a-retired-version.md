@@ -1,39 +1,33 @@
 # Donors that are forced a second apart lose half of a retired version that would have fitted
 
-**Fixed.**
+**Open.** Two fixes were built, and undone.
 
 **Found by** an outside test of donors that shrink together.
 
 **How it showed.** With the seed dead, four trusted donors each had a listed and a withdrawn model, of 101 slices each. They were forced one second apart to keep 27%.
 47 withdrawn slices ended on no disk, while 61 listed ones kept two copies. With both models listed, none was lost.
 Forced at one moment, they lost 5 to 9 slices in five of nine runs.
-With the seed up, and the withdrawn model's file deleted, four that were forced to 14% lost 45 to 73. 82c33128 loses slices in both cases.
 
-**Cause.** There were three. A force with a live seed is over at once, so donors that start a second apart act in turn, and no settlement joins them.
+**Cause,** from reading. `Donor.Force` (internal/peer/donor/force.go) calls `makeWayBriefly` before the settlement. That deletes every retired slice at once, on the proof of a donor whose own command has yet to begin.
+The last donor is left with the whole version, which does not fit, although all four are still settling who keeps the listed one.
 
-1. `Donor.Force` began by deleting every retired slice that a trusted donor proved. That donor's own command had yet to begin, and it had no room for all of them.
-2. The order of deletion did the same on donors' word: a retired slice with one other copy went before a listed one with three.
-3. The tracker at once ordered the deleted listed slices back. Each fetch made way, and so deleted the retired slices that the donor had just chosen to keep.
+**Tried.** Commit bf67d215 took `makeWayBriefly` out, and the script held. But a donor that was forced alone, with the seed up and the withdrawn model's file deleted, then gave up the only donated copy of 48 of the current model's 101 slices. It kept withdrawn ones that two trusted donors had, since `deleteSafely` first takes whatever an origin proves. So we put it back.
 
-**Fix.**
+**With the seed up** and that file deleted, four donors lost 45 to 73 slices, with or without `makeWayBriefly`. The tracker orders the deleted listed slices back, and each fetch calls `makeWay`. 82c33128 loses slices in both cases.
 
-1. A forced donor seeks other donors' proofs of retired slices only where that saves the last donated copy of a listed slice, or a mirror that still fits. It also does so if nobody has answered about some unlisted version, as for orphans. Otherwise the settlement deals with them.
-2. Among slices that rest on donors' word, those with more copies go first, up to three, whatever their version.
-3. During a force, and for 30 s after it, retired slices neither make way for a fetch nor are offered as room. A lower cap or a discard ends those 30 s.
+**Tried next.** With a live seed a force is over at once, so donors that start a second apart act in turn, and no settlement joins them. Commits dcecbc5a and 6a7a1db1 therefore changed three things.
+They sought proofs of retired slices only to save the last donated copy of a listed one. They deleted the slices with more copies first, whatever their version. And for 30 s after a force, retired slices made way for no fetch.
 
-Each script held in all of its runs. So did both cases with the donors 0, 0.1 and 4 s apart, the first with them 20 s apart, and the second with eight donors (two runs each).
+Both scripts then held in eight runs of eight, although 17 slices were still lost if only three donors had the listed model. But an outside test found three losses that 82c33128 does not have, so we undid it.
 
-**Tried.** Commit bf67d215 only took the search out. A donor that was forced alone then gave up the only donated copy of 48 of the current model's 101 slices, and kept withdrawn ones that two trusted donors had.
-Moving the search also took `force-waits-for-a-silent-swarm` from 19 s to over 20, since the search had been the one to find the tracker silent, after 2 s. The first survey now waits 2 s instead of 3.
+| script in `test/outside/inturn` | of 101 slices | cause, from reading |
+|---|---|---|
+| `force-trusts-a-rotten-copy-of-a-retired-slice` | one donor, forced alone, deleted 11 or 12 last sound copies | retired slices went on an inventory, with no proof |
+| `donors-forced-in-turn-give-up-the-current-model` | 41 current ones ended on no donor | a listed slice with one other donor went before a retired one with two |
+| `forced-donor-keeps-a-spare-retired-model-and-the-current-one-is-lost` | 51 current ones ended on no donor | a listed slice with two other donors went before a retired one with one |
 
-**What remains.** No slice is moved, and a donor cannot know who will be forced after it. The last donor of a listed model gives up spare retired slices first, which is right if it is forced alone.
-If their keeper is forced afterwards, that one can be left with more last copies than fit. With the listed model on three of the four donors, the second case lost 17 of 101 slices in that way. Repair can do the same between commands that are over 30 s apart.
+The last row is this bug with the versions exchanged. A donor cannot know who is forced next, so its order of deletion only chooses which version bears the risk.
 
-**Cost.**
+**What to try.** Have a forced donor hand its last copies on before it deletes them, since other donors then have spare ones to evict.
 
-- A donor that is forced alone gives up listed slices that an origin and another donor have before retired ones that no origin has. Repair may then fetch them again, and has that room only after 30 s.
-- Retired slices now mostly go on a donor's word, as listed ones do, so unnoticed rot in that donor's copy is not found first.
-- A donor that needs the search waits for the second survey, which takes up to 20 s for each silent step.
-
-**Test.** `TestDonorsThatAreForcedInTurnShareARetiredVersion`, `TestWhatAForcedDonorHasKeptMakesWayForAFetchOnlyAfterAWhile`, the script of this name and `repairs-make-forced-donors-lose-a-retired-version`.
-The other side is guarded by `TestAForcedCapTakesSpareRetiredSlicesBeforeTheListedOnesThatMatter`, `TestAForcedCapTakesSpareOrphansBeforeLastOnes`, `TestWhatAForcedDonorHasKeptYieldsToALowerCapAtOnce` and `force-takes-current-copies-before-spare-retired-ones`.
+**Test.** The script of this name and `repairs-make-forced-donors-lose-a-retired-version`, which are expected to fail. `force-takes-current-copies-before-spare-retired-ones` and the three scripts above guard the other side.

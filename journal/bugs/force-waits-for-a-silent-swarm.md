@@ -8,7 +8,7 @@
 
 **Cause.** It waited for the donors, and then for the origins, in each of two tries.
 
-**Fix.** It asks them together. The same case takes 18 s.
+**Fix.** It asks them together. The same case took 19 s.
 
 **Cost.** That is still far more than 2 s, and we keep it: a slow answer is what tells a last copy from a spare one.
 

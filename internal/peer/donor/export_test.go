@@ -94,15 +94,3 @@ func Force(ctx context.Context, d *Donor) error {
 	_, capBytes := d.cfg.Store.Room.Usage()
 	return d.Force(ctx, capBytes)
 }
-
-// Want makes the donor need room for a slice, as a fetch does.
-func Want(d *Donor, ref manifest.Ref) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.fetching[ref], _ = d.cfg.Metadata.Slice(ref)
-}
-
-// OutwaitSettlement makes the donor's last forced deletion an old one.
-func OutwaitSettlement(d *Donor) {
-	d.way.withheld.settledAt.Store(new(time.Now().Add(-settlementLife)))
-}

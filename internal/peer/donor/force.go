@@ -16,12 +16,10 @@ import (
 )
 
 const (
-	// forceFirstPatience is how long a forced deletion waits for each of a tracker's answers, and for other holders' word.
-	forceFirstPatience = 2 * time.Second
+	// forceLookupTimeout is how long a forced deletion waits for each of a tracker's answers, and for other holders' word.
+	forceLookupTimeout = 3 * time.Second
 	// forcePatience takes its place in a second try, if the first has found too few slices that are safe to delete.
 	forcePatience = 20 * time.Second
-	// forceRetryTimeout is how long it waits, in each pass of its settlement, for a holder that has been silent before.
-	forceRetryTimeout = 3 * time.Second
 	// forceSearchTimeout is how long it looks for an anchor's proofs of retired slices.
 	forceSearchTimeout = 5 * time.Second
 	// forceWatchEvery is how often it looks whether the node has been paused.
@@ -69,9 +67,9 @@ func (d *Donor) Force(ctx context.Context, capBytes int64) error {
 			}
 		})
 		f.mark(d.cfg.Store.List())
+		f.makeWayBriefly(ctx)
 		f.explore(ctx)
 		f.settle(ctx)
-		d.way.withheld.settledAt.Store(new(time.Now()))
 	}
 	if ctx.Err() == nil {
 		d.cfg.Store.Cache.Trim()
@@ -109,7 +107,7 @@ func (f *forcing) explore(ctx context.Context) {
 		f.deleteSafely(ctx, patience)
 		return premature
 	}
-	try(forceFirstPatience)
+	try(forceLookupTimeout)
 	if try(forcePatience) {
 		waiting, cancel := context.WithTimeout(ctx, sweepPatience)
 		defer cancel()
@@ -135,7 +133,7 @@ func (f *forcing) settle(ctx context.Context) {
 		ctxtime.Sleep(ctx, pause)
 		asked := time.Now()
 		f.found.askAgain(ctx)
-		pause = rand.N(minSettlePause + min(time.Since(asked), forceRetryTimeout))
+		pause = rand.N(minSettlePause + min(time.Since(asked), forceLookupTimeout))
 		f.delete(ctx, f.settlement.Spare(f.order(), d.forcedBytes()))
 	}
 	f.delete(ctx, f.order())
@@ -189,9 +187,6 @@ func (d *Donor) forcedBytes() int64 { return d.cfg.Store.Room.FinishedExcessByte
 
 // deleteSafely deletes slices that are sure to keep a source. One that an origin only probably has needs a proof of its own, which is
 // sought for as long as patience.
-//
-// Another donor's proof is not so sure, since that donor may be forced next, and have no room for all that it has proved. So retired
-// slices that only donors have are left to the settlement, unless their room saves a listed slice that matters more.
 func (f *forcing) deleteSafely(ctx context.Context, patience time.Duration) {
 	d := f.donor
 	found := f.found
@@ -204,38 +199,6 @@ func (f *forcing) deleteSafely(ctx context.Context, patience time.Duration) {
 		_, sources.Anchored = found.originOf(h)
 		return sources
 	})
-	cut := f.firstWorthSaving(hopeful)
-	began := time.Now()
-	f.deleteOntoOrigins(ctx, hopeful[:cut], sure, patience)
-	patienceLeft := patience - time.Since(began)
-	needsSearch := cut < len(hopeful) || slices.ContainsFunc(hopeful, found.overlooks)
-	if needsSearch && d.cfg.Store.Room.ObsoleteBytes() > 0 {
-		if patience < forcePatience { // It may only seem so because somebody is slow to answer.
-			return
-		}
-		f.makeWayBriefly(ctx)
-	}
-	f.deleteOntoOrigins(ctx, hopeful[cut:], sure, patienceLeft)
-}
-
-// firstWorthSaving returns the index of the first holding that is to outlast spare retired slices, or else their number. That is the
-// last donated copy of a listed slice that an origin has, or a slice of a mirror that can stay whole.
-func (f *forcing) firstWorthSaving(hopeful []holding) int {
-	d := f.donor
-	mirrorFits := d.cfg.Mirrors != nil && d.cfg.Store.Room.WholeBytes(d.cfg.Mirrors) <= f.capBytes
-	for i, h := range hopeful {
-		slice := d.about(h.Slice.Hash)
-		needsItsFile := slice.Listed && !slice.Damaged && !d.cfg.Store.Imports.Imported(h.Slice.Hash)
-		lastDonated := h.place.Safe() && len(h.holders) == 0
-		if needsItsFile && (lastDonated || (slice.Mirrored && mirrorFits)) {
-			return i
-		}
-	}
-	return len(hopeful)
-}
-
-// deleteOntoOrigins deletes those of some holdings that are sure, or that an origin proves within patience.
-func (f *forcing) deleteOntoOrigins(ctx context.Context, hopeful []holding, sure map[manifest.Hash]bool, patience time.Duration) {
 	proving, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for batch := range slices.Chunk(hopeful, wire.MaxHashedSpots) {
@@ -244,13 +207,13 @@ func (f *forcing) deleteOntoOrigins(ctx context.Context, hopeful []holding, sure
 		for _, h := range batch {
 			if sure[h.Slice.Hash] {
 				needNoProof = append(needNoProof, retain.Candidate{Slice: h.Slice, Place: h.place})
-			} else if origin, _ := f.found.originOf(h); h.place.Safe() && proving.Err() == nil {
+			} else if origin, _ := found.originOf(h); h.place.Safe() && proving.Err() == nil {
 				plan = append(plan, retain.Deletion{Ref: h.Ref, Slice: h.Slice, Anchors: []retain.Anchor{origin}})
 			}
 		}
 		for _, e := range errandsOf(plan) {
 			e.refuses = func(hash manifest.Hash) { f.refused[hash] = true }
-			_, _ = f.donor.deleteProved(proving, e, retain.Force, witnessTimeout) // What is not proved goes later, if it must.
+			_, _ = d.deleteProved(proving, e, retain.Force, witnessTimeout) // What is not proved goes later, if it must.
 		}
 		for _, h := range batch {
 			f.flawed[h.Ref.Model] = f.flawed[h.Ref.Model] || f.refused[h.Slice.Hash]
@@ -260,14 +223,11 @@ func (f *forcing) deleteOntoOrigins(ctx context.Context, hopeful []holding, sure
 }
 
 // makeWayBriefly is like makeWay, but returns after forceSearchTimeout, even if another search is holding it up.
+// It first notes who keeps the retired slices, since a holder may fall silent during the search.
 func (f *forcing) makeWayBriefly(ctx context.Context) {
-	if !f.due(ctx) {
-		return
-	}
 	d := f.donor
-	d.way.withheld.forcedSearches.Add(1)
-	defer d.way.withheld.forcedSearches.Add(-1)
 	ctx, cancel := context.WithTimeout(ctx, forceSearchTimeout)
+	f.found.hear(d.retiredInventories(ctx, d.cfg.Store.List(), inventoryPatience))
 	go func() {
 		defer cancel()
 		d.makeWay(ctx)

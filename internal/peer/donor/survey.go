@@ -71,7 +71,7 @@ func (s *survey) askAgain(ctx context.Context) {
 			}
 		}
 	}
-	back := s.ask(ctx, silent, forceRetryTimeout)
+	back := s.ask(ctx, silent, forceLookupTimeout)
 	s.hear(append(back, s.ask(ctx, s.answered, forcePatience)...))
 }
 
@@ -221,17 +221,6 @@ func (s *survey) originOf(h holding) (_ retain.Anchor, found bool) {
 	seeded, answered := s.onSeed[h.Slice.Hash]
 	denied := answered && !seeded && !origin.OnWeb() && s.donor.about(h.Slice.Hash).Listed
 	return origin, found && !denied
-}
-
-// overlooks reports whether a slice is of an unlisted version on which nobody has answered, so that only a search can find its copies.
-func (s *survey) overlooks(h holding) bool {
-	_, onOrigin := s.origins[h.Ref.Model]
-	inventoried := slices.ContainsFunc(s.inventories, func(inv inventory) bool { return inv.model.ID() == h.Ref.Model })
-	if onOrigin || inventoried {
-		return false
-	}
-	slice := s.donor.about(h.Slice.Hash)
-	return slice.Retired() || slice.Orphan()
 }
 
 // sources returns what is known of a slice's other copies.

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -24,19 +23,11 @@ const (
 	anchorWatchEvery = 2 * time.Second
 	// askSeedEvery is how often it asks a web origin, or a seed that has refused the slices, for one of them again.
 	askSeedEvery = 10 * time.Second
-	// settlementLife is how long a donor stands by the retired slices that a forced deletion has left it. The tracker at once orders
-	// listed slices into their room, and the donors that would prove them may be about to be forced too.
-	settlementLife = 30 * time.Second
 )
 
 // A withholding keeps the room of obsolete slices from the trackers, after a search has found no anchor for them. It ends early if the
 // catalogue changes, or an anchor turns up that the search could not ask. It is safe for concurrent use.
 type withholding struct {
-	// settledAt is when a forced deletion last ended, or nil.
-	settledAt atomic.Pointer[time.Time]
-	// forcedSearches counts the forced deletions that are themselves making way just now.
-	forcedSearches atomic.Int32
-
 	mu      sync.Mutex
 	until   time.Time
 	version uint64
@@ -130,27 +121,14 @@ func (w *withholding) end() {
 	w.until = time.Time{}
 }
 
-// withholdsRetired reports whether the obsolete slices neither make way, nor are offered as room.
-func (d *Donor) withholdsRetired() bool { return d.awaitsAnchor() || d.standsBySettlement() }
-
-func (d *Donor) awaitsAnchor() bool { return d.way.withheld.lasts(d.cfg.Metadata.Catalog().Version) }
-
-// standsBySettlement reports whether a forced deletion is choosing, or has just chosen, which retired slices the donor keeps.
-// Afterwards that choice yields to the owner's limits, and to a discard.
-func (d *Donor) standsBySettlement() bool {
-	w := &d.way.withheld
-	if d.forcing.Load() > 0 {
-		return w.forcedSearches.Load() == 0
-	}
-	at := w.settledAt.Load()
-	recent := at != nil && time.Since(*at) < settlementLife
-	return recent && d.ExcessBytes() <= 0 && !d.cfg.Metadata.Catalog().DiscardsRetired()
+func (d *Donor) withholdsRetired() bool {
+	return d.way.withheld.lasts(d.cfg.Metadata.Catalog().Version)
 }
 
-// watchAnchors calls try with a slice of each retired version once in each period, whenever an anchor is awaited, until ctx ends.
+// watchAnchors calls try with a slice of each retired version once in each period, whenever room is withheld, until ctx ends.
 func (d *Donor) watchAnchors(ctx context.Context, period time.Duration, try func(context.Context, ...manifest.Hash)) {
 	for ctxtime.Sleep(ctx, period) {
-		if !d.awaitsAnchor() {
+		if !d.withholdsRetired() {
 			continue
 		}
 		retired := d.cfg.Metadata.Retired()

@@ -140,17 +140,8 @@ func (p Place) Compare(q Place) int {
 
 // compareRoughly ignores copies beyond wire.Floor, of which a tracker names only a sample.
 func (p Place) compareRoughly(q Place) int {
-	return cmp.Or(int(p.risk-q.risk), int(p.roughWorth()-q.roughWorth()), min(q.donors, wire.Floor)-min(p.donors, wire.Floor),
-		int(p.worth-q.worth), q.higherUndecided-p.higherUndecided, min(q.higher, wire.Floor)-min(p.higher, wire.Floor))
-}
-
-// roughWorth is the part of a slice's worth that counts for more than its number of copies. Where only donors have the slices, all
-// versions are alike in that. Otherwise donors that are forced in turn would leave all of a retired version to the last of them.
-func (p Place) roughWorth() worth {
-	if p.risk == restsOnDonor && p.worth != damagedFile {
-		return max(p.worth, released)
-	}
-	return p.worth
+	return cmp.Or(int(p.risk-q.risk), int(p.worth-q.worth),
+		min(q.donors, wire.Floor)-min(p.donors, wire.Floor), q.higherUndecided-p.higherUndecided, min(q.higher, wire.Floor)-min(p.higher, wire.Floor))
 }
 
 // ScarcerThan reports whether a slice has lost copies that matter, since it had an earlier place.
