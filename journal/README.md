@@ -276,6 +276,7 @@ It has been replaced, but what these pages found about swarms still holds.
 - [everyday-commands](leads/everyday-commands.md): Leads, and what held: a chatter's everyday commands (at dd2982e7).
 - [forced-in-turn](leads/forced-in-turn.md): Forced deletion in turn: other runs, and leads.
 - [old-folders](leads/old-folders.md): Old folders, recovery and a mixed swarm: what held, and leads (at dd2982e7).
+- [heirs](leads/heirs.md): Importers, a mirror's room and unfinished replies, at cf893f54.
 
 ## Bugs
 
@@ -1199,6 +1200,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [reply-commands-the-terminal](bugs/reply-commands-the-terminal.md): A reply in `kestrel run` could write to the clipboard, unseen.
 - [reply-during-a-backup-changes-versions](bugs/reply-during-a-backup-changes-versions.md): A conversation that began during a backup changed versions after that was restored.
 - [reply-loses-indentation](bugs/reply-loses-indentation.md): A reply lost the indentation of its first line.
+- [reply-that-fits-is-not-saved](bugs/reply-that-fits-is-not-saved.md): A finished reply that fitted in the browser's storage was not saved, and came back as failed.
 - [required-flag-fails-the-template](bugs/required-flag-fails-the-template.md): A tool with `"required": true` was refused by the templates of gpt-oss and Gemma 4.
 - [rescue-is-slower-than-its-bound](bugs/rescue-is-slower-than-its-bound.md): Behind a first tracker that ordered nothing, a donor was given only 6 to 12 repairs a second.
 - [response-after-a-reply-opens-no-turn](bugs/response-after-a-reply-opens-no-turn.md): With DeepSeek V3.1, a response that followed a reply was written in the user's place.

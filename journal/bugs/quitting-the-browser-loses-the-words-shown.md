@@ -18,7 +18,7 @@ The key goes with its conversation, or at the first successful save after the re
 | a second key, which every save removes | A tab that changed a setting removed the key that another was writing. `TestTheEndOfAReplyKeepsAnotherTabsSettings` failed on the extra storage event |
 | **a second key, which stays while the last turn's reply may grow** | It keeps every character |
 
-**Cost.** A reply needs room twice as it ends, so the page reports full storage one reply sooner. One that never ends may keep both copies until the next message or Retry.
+**Cost.** A reply that never ends may be stored twice until the next message or Retry.
 Each batch of pieces rewrites the reply so far, which takes a median of 0.2 ms at 4 kB and 1.2 ms at 200 kB. A browser that is killed, or loses power, still loses what it had not yet written to its disk.
 
 Chromium rations its writes to the disk, so we measured whether saving less often would help. It does not, and it would lose the last words.

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -26,6 +27,10 @@ func (p tab) awaitStored(text string) {
 
 // pageAmidAReply returns a page whose reply has got as far as "it began", and ends when goOn is closed.
 func pageAmidAReply(t *testing.T) (page tab, goOn chan struct{}) {
+	return pageAmidAReplyThatEnds(t, " and ended")
+}
+
+func pageAmidAReplyThatEnds(t *testing.T, ending string) (page tab, goOn chan struct{}) {
 	goOn = make(chan struct{})
 	page = pageThatReplies(t, func(_, _ string, out chatter.Callbacks) error {
 		out.Piece(engine.Piece{Content: "it began"})
@@ -33,7 +38,7 @@ func pageAmidAReply(t *testing.T) (page tab, goOn chan struct{}) {
 		case <-goOn:
 		case <-t.Context().Done():
 		}
-		return out.Piece(engine.Piece{Content: " and ended"})
+		return out.Piece(engine.Piece{Content: ending})
 	})
 	page.say("hello")
 	page.awaitStored("it began")
@@ -133,9 +138,19 @@ func TestUnfinishedWordsOutlastASaveThatDoesNotFit(t *testing.T) {
 	page.want(savedReplies, "it began")
 }
 
-func TestAReplyGoesOnWhenItsWordsDoNotFit(t *testing.T) {
+func TestAFinishedReplyTakesTheRoomOfItsUnfinishedCopy(t *testing.T) {
 	t.Parallel()
 	page, goOn := pageAmidAReply(t)
+	page.text(fillStorage)
+	close(goOn)
+	page.awaitSaved("it began and ended")
+	page.want(storedKinds, "conversation,filler")
+	page.want(`document.querySelector("#unsaved").hidden`, "true")
+}
+
+func TestAReplyGoesOnWhenItsWordsDoNotFit(t *testing.T) {
+	t.Parallel()
+	page, goOn := pageAmidAReplyThatEnds(t, " and ended"+strings.Repeat(" at length", 200))
 	page.text(fillStorage)
 	close(goOn)
 	page.await("#unsaved", "hidden", "false")

@@ -69,11 +69,28 @@ export function refresh(conversation, live) {
   return changed;
 }
 
+// write stores a conversation's text, in the room of its unfinished reply if there is no other.
+function write(id, text) {
+  try {
+    localStorage.setItem(prefix + id, text);
+  } catch (full) {
+    const unfinished = localStorage.getItem(unfinishedPrefix + id);
+    if (unfinished === null) throw full;
+    localStorage.removeItem(unfinishedPrefix + id);
+    try {
+      localStorage.setItem(prefix + id, text);
+    } catch {
+      localStorage.setItem(unfinishedPrefix + id, unfinished);
+      throw full;
+    }
+  }
+}
+
 // save stores a conversation, without undoing what other tabs have saved. It throws if the browser's storage is full.
 export function save(conversation, live) {
   const stored = load(conversation.id);
   const savedAt = Math.max(Date.now(), (stored?.savedAt ?? 0) + 1);
-  localStorage.setItem(prefix + conversation.id, JSON.stringify({ ...conversation, turns: merged(conversation, stored), savedAt }));
+  write(conversation.id, JSON.stringify({ ...conversation, turns: merged(conversation, stored), savedAt }));
   Object.assign(conversation, { turns: merged(conversation, stored, live), savedAt });
   // The second key goes last, so that its words stay if the storage is full or the browser quits in between.
   const mayStillGrow = loadUnfinished(conversation.id)?.replyId === conversation.turns.at(-1).replyId;
