@@ -11,7 +11,7 @@ import kit
 import load
 import more
 from kit import net, user
-from load import SEED, note, over, thread
+from load import SEED, over, thread
 
 
 class Run(more.Run):

@@ -7,8 +7,26 @@ Arguments choose parts: 55b2be3, 9144a3cb, 82c33128, mixed. KEEP_LOGS names a fo
 With --falsify it damages the old folders and the record of replies, to show that its checks can fail.
 It exits 0 if all holds, 1 if something does not, and 2 if it cannot tell.
 """
-import base64, collections, filecmp, glob, http.client, itertools, json, os, random, re, shutil, signal
-import subprocess, sys, tempfile, threading, time, traceback, urllib.error, urllib.request
+import base64
+import collections
+import filecmp
+import glob
+import http.client
+import itertools
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import traceback
+import urllib.error
+import urllib.request
 
 NEW = os.path.abspath(shutil.which(os.environ.get("KESTREL", "kestrel")) or "kestrel")
 OLD = {c: os.environ.get(f"KESTREL_{c.upper()}", f"{tempfile.gettempdir()}/kestrel-{c}") for c in ("55b2be3", "9144a3cb", "82c33128")}
@@ -245,7 +263,7 @@ def old_folders(commit):
     same(paused.chat("i", "new words"), reply_of(files["i"], "new words"), "a paused chatter runs what it has")
     chatter.start()
     same(go_on(), (sequel, first), "a conversation keeps its version with no swarm")
-    for d, (identity, _) in zip(donors, held):
+    for d, (identity, _) in zip(donors, held, strict=False):
         same(d.start().id, identity, "a donor keeps its id")
     tracker = Node("tracker", NEW, op.dir, op.port).start("tracker")
     need(op.copied, 90, "three copies to count, with no seed")
@@ -285,7 +303,7 @@ def old_folders(commit):
         same(Node(f"late-{label}", program).join(public).chat("m", "hello"), reply_of(files["m2"], "hello"), "the first invite still works")
         reply = Node(f"revoked-{label}", program).chat("m", "hello", "--join", leaked, "--patience", "3s")
         check("revoked" in reply, "a revoked invite stays revoked", reply)
-    for d, (_, slices) in zip(donors, held):
+    for d, (_, slices) in zip(donors, held, strict=False):
         check(slices and slices <= d.slices(), "a donor keeps its slices, retired ones too", f"{len(slices - d.slices())} of {len(slices)} are gone")
 
 
