@@ -277,6 +277,7 @@ It has been replaced, but what these pages found about swarms still holds.
 - [forced-in-turn](leads/forced-in-turn.md): Forced deletion in turn: other runs, and leads.
 - [old-folders](leads/old-folders.md): Old folders, recovery and a mixed swarm: what held, and leads (at dd2982e7).
 - [heirs](leads/heirs.md): Importers, a mirror's room and unfinished replies, at cf893f54.
+- [taking-over](leads/taking-over.md): Capped proofs and taking over.
 
 ## Bugs
 
@@ -290,6 +291,8 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [9.12-rare-slice-with-no-tracker-or-seed](bugs/9.12-rare-slice-with-no-tracker-or-seed.md): With neither a tracker nor a seed, a chat in a swarm of thousands can miss a rare slice whose holder is alive.
 - [9.14-gpu-guard-not-run-again](bugs/9.14-gpu-guard-not-run-again.md): The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
+- [chat-and-export-starve-each-other-under-a-cap](bugs/chat-and-export-starve-each-other-under-a-cap.md): Under `max-download`, a chat and an export in a small cache starve each other for ever.
+- [chat-that-waits-out-an-outage-gets-a-replaced-version](bugs/chat-that-waits-out-an-outage-gets-a-replaced-version.md): A new conversation that waits out an outage downloads the replaced version, and is answered by it.
 - [closing-answer-token-stays-in-the-content](bugs/closing-answer-token-stays-in-the-content.md): The token `</answer>` stays in the content if words follow it.
 - [cut-doubtful-quotation-makes-the-call](bugs/cut-doubtful-quotation-makes-the-call.md): A limit that cuts a quotation with a doubtful opening makes its call.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
@@ -301,6 +304,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle or slow donor, or a tracker that lies.
 - [tiny-donor-gets-no-trial](bugs/tiny-donor-gets-no-trial.md): In a full swarm, a donor with room for one slice gets no trial while a missing slice has no source.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
+- [wiped-chatter-calls-a-current-version-unpublished](bugs/wiped-chatter-calls-a-current-version-unpublished.md): During a short outage, a chatter with an empty or old disk says that the current version is no longer published.
 - [wiped-chatter-changes-a-conversations-version](bugs/wiped-chatter-changes-a-conversations-version.md): After a chatter loses its disk, an API conversation goes on with another version.
 
 ### Fixed

@@ -162,6 +162,7 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - On Linux, each request that changes something reads all of `/proc/net/tcp` to find its owner. With 166,000 sockets on the machine that took 0.8 s (seen).
 - In storm 270411, `kestrel_trackers` [did not read 0](outside-check-5.md#a-banned-chatter-that-seemed-to-keep-a-tracker) for 15 s after both trackers had refused a banned chatter (seen).
 - A mirror behind a symmetric NAT uses no relay.
+- `TestEachAddressFamily` failed once on busy cores: the chat worked, but the chatter had no punched path (seen).
 - At a load average of about 400, `TestASeedWithNoLimitShowsItsUpload` and `TestStrangersUseUpOnlyTheirOwnReadings` each timed out once (seen). Both need a certain speed: a pull within one heartbeat, and over 128 proofs a second, which now come from the disk.
 
 ## The operator's commands
