@@ -12,8 +12,8 @@ FUZZTIME := 30s
 STORMS := 1
 TURNS := 10000
 FAULTS := 500
-# A storm begins on this commit, which is the oldest release that we talk to, and is upgraded. Also run one from the last release.
-OLDER := 9144a3cb
+# A storm begins on this commit, which is the oldest release that we talk to, and is upgraded.
+OLDER := 56a64e4b
 # More flags for each storm, such as --keep-seed.
 STORM_FLAGS :=
 PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64

@@ -189,7 +189,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 ## The code and its releases
 
 - [upgrades](upgrades.md): How messages and folders change without shutting anybody out.
-- [dropping-old-protocols](dropping-old-protocols.md): What went with protocols 7 and 8, and what stays because it reads stored data.
+- [dropping-old-protocols](dropping-old-protocols.md): What went with protocols 7 to 13, and what stays because it reads stored data.
 - [releases](releases.md): Windows, and one download.
 - [a-role-is-a-type](a-role-is-a-type.md): Why each role has a type of its own, and the chatter a package.
 - [why-the-product-grew](why-the-product-grew.md): Where 17,000 new lines are, and why only 163 could be deleted.
@@ -298,7 +298,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
 - [donors-forced-together-lose-a-retired-version](bugs/donors-forced-together-lose-a-retired-version.md): Donors that are forced a second apart lose half of a retired version that would have fitted.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
-- [old-witnesses-stall-a-repair](bugs/old-witnesses-stall-a-repair.md): During an upgrade, with the seed dead, an upgraded donor's spare copies do not make way for a repair.
 - [refused-change-from-a-spare-stops-a-model](bugs/refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model until `catch-up`.
 - [refused-change-stops-a-model-at-the-second-tracker](bugs/refused-change-stops-a-model-at-the-second-tracker.md): A change that the swarm has refused stops a model at the second tracker.
 - [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle or slow donor, or a tracker that lies.
@@ -1014,6 +1013,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [old-theft-revives-a-withdrawn-model](bugs/old-theft-revives-a-withdrawn-model.md): After a theft that 0c4d4d6 had declared, a withdrawn model could answer as the current one.
 - [old-version-is-lost-within-its-week](bugs/old-version-is-lost-within-its-week.md): Seconds after a replacement, nobody could fetch the old version, and half of it was only in the seed's old file.
 - [old-witnesses-hold-up-new-model](bugs/old-witnesses-hold-up-new-model.md): In a half-upgraded swarm with full disks, a new version stayed at two copies.
+- [old-witnesses-stall-a-repair](bugs/old-witnesses-stall-a-repair.md): During an upgrade, with the seed dead, an upgraded donor's spare copies did not make way for a repair.
 - [old-witnesses-stop-repair](bugs/old-witnesses-stop-repair.md): In a half-upgraded swarm with full disks, repair can wait until the rest of the donors are upgraded.
 - [ollama-calls-have-no-index](bugs/ollama-calls-have-no-index.md): The calls in an answer of Ollama's API were not numbered.
 - [ollama-generate-forgets-the-conversation](bugs/ollama-generate-forgets-the-conversation.md): A conversation through Ollama's `generate` silently lost its history.

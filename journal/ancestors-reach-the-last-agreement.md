@@ -21,6 +21,6 @@ The last agreed version is in `history/provenance.json`, and is believed whateve
 
 ## What it costs
 
-At first the middle was simply dropped, and [a node that held one of those stamps split the swarm](bugs/many-unconfirmed-changes-split-the-swarm.md). They now go in `more_ancestors`, which has room for 2,048. Earlier builds do not read that, which [split such a node of theirs off](bugs/many-changes-split-off-an-earlier-build.md). So the oldest stamps move instead if a tracker is passing the changes on, and the folder does not look restored.
+At first the middle was simply dropped, and [a node that held one of those stamps split the swarm](bugs/many-unconfirmed-changes-split-the-swarm.md). They now go in `more_ancestors`, which has room for 2,048. Earlier builds do not read that, which [split such a node of theirs off](bugs/many-changes-split-off-an-earlier-build.md). Those builds are [now refused](dropping-old-protocols.md), so it is always the oldest stamps that move.
 
 A tracker can be wrong, if every node with the newer catalogue stays away for 256 confirmed changes. Those nodes then do lose their branch. The bound on a discard is for that case: the later model keeps its week.

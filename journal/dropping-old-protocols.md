@@ -1,7 +1,23 @@
-# Dropping programs older than 9144a3cb
+# Dropping old programs
 
-**Decision, which stands.** The oldest protocol that a node talks to is 9, as 9144a3cb speaks it. Code whose only use was to run beside an earlier program is deleted.
+**Decision, which stands.** The oldest protocol that a node talks to is that of the last release: 14, as 56a64e4b speaks it. Code whose only use was to run beside an earlier program is deleted.
 Code that reads what an earlier program stored stays, even if only going back and upgrading again could have left it.
+
+## From 9 to 14
+
+The sections after this one tell of the step to 9, and of why we then stayed there. That reasoning missed a cost: six bugs of the next round existed only in mixed swarms, one of them lost data and one stayed open.
+Each fix added a rule that every later change had to respect.
+
+| what served protocols 9 to 13 | outcome |
+|---|---|
+| Thirteen optional endings of messages | Compulsory. The bytes are the same, so 56a64e4b notices nothing. |
+| Three checks of a witness's version, and the version that each connection carried for them | Deleted. That also ends [a stalled repair](bugs/old-witnesses-stall-a-repair.md), whose cause was one of them. |
+| A ban beside each revocation of a donor, and `donors.json`, which kept the ids for it | Deleted. An existing file is left alone. |
+| Two orders for a catalogue's surplus ancestors, and hiding some from old readers | One order. |
+| Reporting a thief whom only old nodes follow | Deleted. An old node that has the thief's catalogue takes the operator's once it is upgraded. |
+| The storm's excuses for old donors, which could delete a damaged file or do without an anchor | Deleted, so the storm is stricter. It tells the two programs apart by their builds, since they may speak one protocol. |
+
+We guessed that `Task.Raised` could go too, since its comment spoke of earlier builds. It also ends the order that it replaces, so only the comment went.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Builds kestrel, the checker and its liar into a folder, with kestrel-skewed and kestrel-older beside them.
 #
-# kestrel-older is built from an earlier commit, which needs a clone with its history. It must have an older protocol that we talk to.
+# kestrel-older is built from an earlier commit, which needs a clone with its history. It must speak a protocol that we talk to.
 #
 # Linux has one wall clock for all processes, and Go reads it without the C library, so it cannot be faked from outside.
 # kestrel-skewed is therefore the same source on a standard library whose time.Now is off by $CLOCK_SKEW_S.

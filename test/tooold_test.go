@@ -11,10 +11,16 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// The volunteers run the real program of protocol 8, on folders that it made. Their operator has upgraded.
+// The volunteers run real programs of protocols 8 to 10, on folders that those made. Their operator has upgraded.
 func TestAProgramThatIsTooOldIsToldToUpgradeAndKeepsItsData(t *testing.T) {
 	t.Parallel()
-	const commit, advice = "0c4d4d6", "upgrade kestrel on this machine"
+	for _, commit := range []string{"0c4d4d6", "9144a3cb", "82c33128"} {
+		t.Run(commit, func(t *testing.T) { meetTooOld(t, commit) })
+	}
+}
+
+func meetTooOld(t *testing.T, commit string) {
+	const advice = "upgrade kestrel on this machine"
 	old := filepath.Join(t.TempDir(), "kestrel")
 	if out, err := exec.Command("../scripts/build-commit.sh", commit, old).CombinedOutput(); err != nil {
 		t.Fatalf("building %s: %v\n%s", commit, err, out)

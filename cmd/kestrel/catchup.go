@@ -75,21 +75,14 @@ with --dry-run first, and if they are not yours, run kestrel rotate-key --stolen
 			for _, conflict := range done.Conflicts {
 				env.note("%s", conflict)
 			}
-			if folder.HasRevivedStolenKey() {
-				if !dryRun && hasEarlierBuilds(cmd.Context(), env, folder, swarm) {
-					err = errors.New("this folder has caught up, but " + revivedKey)
-				} else {
-					env.note("One step is left, because %s.", revivedKey)
-				}
-			}
-			return errors.Join(err, env.report(done, func(w io.Writer) {
+			return env.report(done, func(w io.Writer) {
 				if len(done.Folder) > 0 {
 					fmt.Fprintf(w, "In this folder:\n  %s\n", strings.Join(done.Folder, "\n  "))
 				}
 				if len(done.Swarm) > 0 {
 					fmt.Fprintf(w, "In the swarm:\n  %s\n", strings.Join(done.Swarm, "\n  "))
 				}
-			}))
+			})
 		},
 	}
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "print the changes, and do not make them")
@@ -100,9 +93,6 @@ with --dry-run first, and if they are not yours, run kestrel rotate-key --stolen
 	env.declareJSON(cmd)
 	return cmd
 }
-
-const revivedKey = "a move from an old backup has appointed a stolen key again, and nodes that run protocol 10 or older still take what it signs; " +
-	"once volunteers have connected, end it with `kestrel rotate-key --stolen`"
 
 // tellWhatIsMissing names what the catalogue lists, but the folder has no files for.
 func tellWhatIsMissing(env *environment, folder *publish.Folder) {

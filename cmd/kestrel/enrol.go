@@ -100,11 +100,6 @@ func announceEnrolment(ctx context.Context, env *environment, folder *publish.Fo
 	if err != nil {
 		return err
 	}
-	// invitesOf9144a3cb is the most invites that a catalogue may have for that release to accept it.
-	const invitesOf9144a3cb = 1024
-	if len(c.Invites)+len(c.Revoked) > invitesOf9144a3cb {
-		env.note("The swarm has over %d invites, so nodes that run protocol 9 get no new catalogue until they upgrade.", invitesOf9144a3cb)
-	}
 	switch missing := wire.Floor - c.EnrolledInvites(); {
 	case !c.Enrols() && c.TrustsEveryone:
 		env.note("Every donor is trusted now. Anyone with an invite could pose as many donors, and have real copies deleted.")

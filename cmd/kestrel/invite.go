@@ -44,7 +44,7 @@ made. There, --revoke asks you to revoke the public invite first.`,
 	}
 	cmd.Flags().BoolVar(&revoke, "revoke", false, "revoke the invite with this name")
 	cmd.Flags().BoolVar(&list, "list", false, "list the invites' names")
-	cmd.Flags().BoolVar(&leaveOpen, "leave-open", false, "revoke an invite although its users may still get in, by working out the public one or through nodes of an earlier version")
+	cmd.Flags().BoolVar(&leaveOpen, "leave-open", false, "revoke an invite although its users may still get in, by working out the public one")
 	cmd.MarkFlagsMutuallyExclusive("revoke", "list")
 	env.declareJSON(cmd)
 	return cmd
@@ -79,7 +79,7 @@ func makeInvite(ctx context.Context, env *environment, name string) error {
 }
 
 func revokeInvite(ctx context.Context, env *environment, name string, leaveOpen bool) error {
-	folder, swarm, err := env.openWithSwarm(ctx)
+	folder, err := env.openToSign(ctx)
 	if err != nil {
 		return err
 	}
@@ -90,13 +90,6 @@ func revokeInvite(ctx context.Context, env *environment, name string, leaveOpen 
 	if !before.Closed && name != publish.PublicInvite && !leaveOpen {
 		return errors.New("nothing was revoked, because it would shut nobody out: an earlier version made this swarm, and anybody can work out its public invite from any other. " +
 			"First give those who use the public invite a new one, from `kestrel invite everyone`, and run `kestrel invite --revoke public`. Or add --leave-open")
-	}
-	stillServed := banForEarlierBuilds(ctx, env, folder, swarm, name)
-	if errors.Is(stillServed, errNoTrackerForID) {
-		if !leaveOpen {
-			return stillServed
-		}
-		stillServed = nil
 	}
 	if err := folder.Revoke(name); err != nil {
 		return err
@@ -111,12 +104,7 @@ func revokeInvite(ctx context.Context, env *environment, name string, leaveOpen 
 		env.note("Revoked. People who had this invite can still join with the public one, unless you run `kestrel invite --revoke public`.")
 	}
 	if len(c.RevokedDonors) > len(before.RevokedDonors) && c.Enrols() {
-		env.note("If that key is a donor's id, its owner can come back under a new id, as a donor that does not count, until you also revoke the invite with which it joined. " +
-			"Nodes that run protocol 10 or older refuse it only after `kestrel ban ID`.")
-	}
-	if stillServed != nil {
-		return fmt.Errorf("the key is revoked, but if it is a donor's id, any nodes that run protocol 10 or older go on serving that donor; "+
-			"have them upgrade, or run `kestrel ban ID`, which this command could not: %w", stillServed)
+		env.note("If that key is a donor's id, its owner can come back under a new id, as a donor that does not count, until you also revoke the invite with which it joined.")
 	}
 	return env.report(map[string]bool{"revoked": true}, func(io.Writer) {})
 }

@@ -75,8 +75,6 @@ type Conn interface {
 	Remote() wire.PeerID
 	// Ticket returns the public key of the named invite that the peer proved in the handshake.
 	Ticket() Ticket
-	// Version returns the wire.Version of the peer's program.
-	Version() int
 	Path() Path
 	// Subnet returns the subnet that the peer connected from, which stays the same if QUIC later follows the peer to a
 	// new address. On a relayed connection, the called end gets the caller's subnet and the caller gets the relay's.

@@ -1,9 +1,7 @@
 package node_test
 
 import (
-	"context"
 	"errors"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,7 +14,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
-	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -126,40 +123,5 @@ func TestLeavingEndsWhenTheDriveGoes(t *testing.T) {
 	s.Await("the end of leaving", func() bool { return len(left) > 0 })
 	if err := <-left; err == nil || !strings.Contains(err.Error(), "is not there") {
 		t.Errorf("leaving gives %v", err)
-	}
-}
-
-// olderPeers is a network.Edge behind which every peer seems to speak protocol 10.
-type olderPeers struct{}
-
-func (olderPeers) Connect(context.Context, network.Attempt) error { return nil }
-
-func (olderPeers) Observe(_ wire.PeerID, addr netip.AddrPort) netip.AddrPort { return addr }
-
-func (olderPeers) Wrap(c network.Conn, _ network.Info) network.Conn { return olderConn{c} }
-
-type olderConn struct{ network.Conn }
-
-func (olderConn) Version() int { return 10 }
-
-func TestNoImportPassesForAnAnchorBesideAnOlderDonor(t *testing.T) {
-	t.Parallel()
-	s := nodetest.New(t)
-	importer, _ := startImporter(t, s, olderPeers{})
-	plain := s.StartDonor(node.Config{DiskBytes: 10 * s.Model.Bytes()})
-	s.Await("the other donor to fill", func() bool { return len(plain.Store().List()) == s.Model.Len() })
-	ask := func(asker, witness *node.Donor) []retain.Proof {
-		samples := []audit.Sample{{Ref: s.Model.Ref(1), Slice: s.Model.Slice(1)}}
-		testimony, err := audit.ExamineWitness(t.Context(), asker.Host(), audit.Claim{Peer: witness.Self(), Keeper: true, Samples: samples})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return testimony.Proofs()
-	}
-	if proofs := ask(plain, importer); len(proofs) > 0 {
-		t.Error("an importer gives a proof to a donor that would take it for an anchor's")
-	}
-	if proofs := ask(importer, plain); len(proofs) != 1 || !proofs[0].Imported {
-		t.Errorf("from a donor that cannot say where its copy lies, the proofs are %+v", proofs)
 	}
 }

@@ -6,16 +6,11 @@ import "net/netip"
 // rises with every change that an older peer could not work with. Each end of a connection learns both of the other
 // end's numbers in the handshake.
 //
-// Version 9 is what 9144a3cb speaks.
-// Version 10 adds what testdata/frames-10.txt has beyond frames-9.txt.
-// Version 11 tells the operator which invite each member has used, and whether it is an established donor.
-// Version 12 has a witness say whether its copy lies in an imported file.
-// Version 13 has a donor's inventory go on with the slices that it may be about to delete.
-// Version 14 has a donor's report say which of its copies lie in imported files.
+// Version 14 is what 56a64e4b speaks.
 const (
 	Version = 14
 	// OldestVersion is the oldest protocol version that this one can talk to.
-	OldestVersion = 9
+	OldestVersion = 14
 )
 
 // Denial says why a peer may not be in the swarm.
@@ -196,9 +191,6 @@ func (m *Peers) fields(c *codec) {
 		c.bool(&p.Counted)
 		c.bool(&p.Suspect)
 	})
-	if c.ended() {
-		return
-	}
 	for i := range m.Members {
 		c.bool(&m.Members[i].Established)
 		c.fixed(m.Members[i].Invite[:])

@@ -180,15 +180,10 @@ func TestEveryMessageCanGainAField(t *testing.T) {
 	}
 }
 
-func TestAFieldThatAnOlderPeerLeavesOutIsZero(t *testing.T) {
-	want := &wire.State{CatalogVersion: 3, CatalogDigest: 5}
-	kind, fields, _ := split(t, wire.Append(nil, want))
-	// Staged, which protocol 9 lacks, takes the last byte. CatalogDigest takes the one before it.
-	if got, err := readOne(frameOf(kind, fields[:len(fields)-1], nil)); err != nil || !reflect.DeepEqual(got, want) {
+func TestAMessageThatLacksItsLastFieldIsMalformed(t *testing.T) {
+	kind, fields, _ := split(t, wire.Append(nil, &wire.State{CatalogVersion: 3, CatalogDigest: 5}))
+	if got, err := readOne(frameOf(kind, fields[:len(fields)-1], nil)); !errors.Is(err, wire.ErrMalformed) {
 		t.Errorf("got %+v, %v", got, err)
-	}
-	if got, err := readOne(frameOf(kind, fields[:len(fields)-2], nil)); !errors.Is(err, wire.ErrMalformed) {
-		t.Errorf("without a field that every version has, got %+v, %v", got, err)
 	}
 }
 

@@ -63,9 +63,6 @@ func (*Verified) Kind() Kind { return KindVerified }
 
 func (m *Verified) fields(c *codec) {
 	c.ref(&m.Ref)
-	if c.ended() {
-		return
-	}
 	c.bool(&m.Imported)
 	c.bool(&m.Pinned)
 }

@@ -107,9 +107,6 @@ func (m *Call) fields(c *codec) {
 	c.fixed(m.Peer[:])
 	bounded(c, &m.Way, WayPunch)
 	c.addrPort(&m.Addr)
-	if c.ended() {
-		return
-	}
 	c.addrPort(&m.IPv6)
 }
 
@@ -133,9 +130,6 @@ func (m *Reply) fields(c *codec) {
 	c.fixed(m.Peer[:])
 	c.bool(&m.Accepted)
 	c.addrPort(&m.Addr)
-	if c.ended() {
-		return
-	}
 	c.addrPort(&m.IPv6)
 }
 

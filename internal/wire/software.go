@@ -9,8 +9,7 @@ const (
 	MaxVersionCounts = 64
 )
 
-// Software is the version of Kestrel that a node says that it runs. It may be false, so it decides
-// only whether the operator's command bans a donor that it revokes.
+// Software is the version of Kestrel that a node says that it runs. It may be false, so it decides nothing.
 type Software struct {
 	// Protocol is the node's Version.
 	Protocol int `json:"protocol"`

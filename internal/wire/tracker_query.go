@@ -106,9 +106,6 @@ func (*GetDemand) Kind() Kind { return KindGetDemand }
 
 func (m *GetDemand) fields(c *codec) {
 	c.model(&m.Model)
-	if c.ended() {
-		return
-	}
 	number(c, &m.Known)
 }
 
@@ -139,9 +136,6 @@ func (m *Demands) fields(c *codec) {
 		number(c, &d.Asked)
 		number(c, &d.Of)
 	})
-	if c.ended() {
-		return
-	}
 	number(c, &m.Digest)
 	c.bool(&m.Patch)
 }

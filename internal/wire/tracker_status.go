@@ -214,18 +214,12 @@ func (m *Status) fields(c *codec) {
 	number(c, &m.SharingInvites)
 	list(c, &m.Versions, MaxVersionCounts, (*codec).versionCount)
 	c.bool(&m.KeepsSurplus)
-	if c.ended() {
-		return
-	}
 	list(c, &m.Staged, MaxModels, func(c *codec, staged *StagedStatus) {
 		c.modelStatus(&staged.ModelStatus)
 		c.fixed(staged.Manifest[:])
 	})
 	c.claims(&m.Claims)
 	list(c, &m.Gifts, MaxGifts, (*codec).gift)
-	if c.ended() {
-		return
-	}
 	for i := range m.Models {
 		number(c, &m.Models[i].MinClaimed)
 	}

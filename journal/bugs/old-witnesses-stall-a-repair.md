@@ -1,6 +1,6 @@
 # During an upgrade, with the seed dead, an upgraded donor's spare copies do not make way for a repair
 
-**Open.** It is the cost of [taking no import for an anchor beside an older donor](import-is-an-anchor-beside-an-old-donor.md).
+**Gone,** since [protocols before 14 are refused](../dropping-old-protocols.md). Its script is in 56a64e4b. It was the cost of [taking no import for an anchor beside an older donor](import-is-an-anchor-beside-an-old-donor.md).
 
 **Found by** an outside test of evictions and forced caps.
 

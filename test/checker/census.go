@@ -39,9 +39,6 @@ type holding struct {
 	shrinking bool
 	// forced means that the node's owner is deleting even its last copies.
 	forced bool
-	// outdated means that the node ran the older program at the last look. That program deletes a damaged file at once,
-	// and takes any donor's proof in place of an anchor's.
-	outdated bool
 }
 
 // look reads every volunteer's disk, and records forgeries and deletions.
@@ -50,13 +47,10 @@ func (s *swarm) look() {
 	defer s.census.mu.Unlock()
 	lost := map[*machine][]string{}
 	lostDamaged := map[*machine][]string{}
-	// unbound holds the donors that need no anchor's proof.
-	unbound := map[*machine]bool{}
 	for m, h := range s.census.holdings {
 		if h.dead {
 			continue
 		}
-		outdated := m.outdated.Load()
 		found, damaged, tamperings := m.survey()
 		maps.DeleteFunc(found, func(name, digest string) bool {
 			genuine, ok := s.genuine[name]
@@ -66,9 +60,8 @@ func (s *swarm) look() {
 			}
 			return ok && digest != genuine
 		})
-		unbound[m] = h.outdated || h.forced
 		for _, name := range h.damaged {
-			excused := unbound[m] || s.census.discarded[name]
+			excused := h.forced || s.census.discarded[name]
 			if m.role == donor && !excused && m.hasGivenUp(name, h.tamperings) {
 				lostDamaged[m] = append(lostDamaged[m], name)
 			}
@@ -89,12 +82,11 @@ func (s *swarm) look() {
 		h.sound = found
 		h.damaged = damaged
 		h.tamperings = tamperings
-		h.outdated = outdated
 	}
 	for m, h := range s.census.holdings {
 		for i, name := range slices.Concat(lost[m], lostDamaged[m]) {
 			d := &deletion{
-				Slice: name, Others: s.otherHolders(m, name), OnOrigin: s.onOrigin(name), NeedsOrigin: s.trustNobody && !unbound[m],
+				Slice: name, Others: s.otherHolders(m, name), OnOrigin: s.onOrigin(name), NeedsOrigin: s.trustNobody && !h.forced,
 				Shrinking: h.shrinking, Passing: s.isPassing(name), Damaged: i >= len(lost[m]),
 			}
 			s.record.add(event{Node: m.name, Deletion: d})

@@ -27,15 +27,15 @@ func TestDonorsThatHaveBothDeletedASliceAreNotEachOthersHolders(t *testing.T) {
 	}
 }
 
-func TestADonorOfTheOlderProgramNeedsNoOriginButMustKeepARetiredLastCopy(t *testing.T) {
+func TestARetiredLastCopyMustBeKept(t *testing.T) {
 	for _, witnessed := range []bool{false, true} {
 		var record bytes.Buffer
-		s := &swarm{options: &options{trustNobody: true, slack: time.Hour}, record: newRecorder(&record)}
-		old := &machine{role: donor, drive: &drive{nodeDir: t.TempDir()}}
-		witness := &machine{role: donor, drive: old.drive}
-		s.donors = []*machine{old, witness}
+		s := &swarm{options: &options{slack: time.Hour}, record: newRecorder(&record)}
+		deleter := &machine{role: donor, drive: &drive{nodeDir: t.TempDir()}}
+		witness := &machine{role: donor, drive: deleter.drive}
+		s.donors = []*machine{deleter, witness}
 		s.census.holdings = map[*machine]*holding{
-			old:     {sound: map[string]string{"x": "its digest"}, deleted: map[string]bool{}, outdated: true},
+			deleter: {sound: map[string]string{"x": "its digest"}, deleted: map[string]bool{}},
 			witness: {lastSeen: map[string]time.Time{}},
 		}
 		if witnessed {

@@ -40,7 +40,7 @@ func stormVerb(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("storm", flag.ExitOnError)
 	flags.StringVar(&o.kestrel, "kestrel", "", "the `program` under test")
 	flags.StringVar(&o.skewed, "skewed", "", "the same `program`, with a clock that is off by $CLOCK_SKEW_S; without it, clocks agree")
-	flags.StringVar(&o.older, "older", "", "a `program` with an older protocol that this one talks to; every node begins on it, and is upgraded early in the storm")
+	flags.StringVar(&o.older, "older", "", "an older `program` that this one talks to; every node begins on it, and is upgraded early in the storm")
 	flags.StringVar(&o.liar, "liar", "", "the `program` in test/checker/liar")
 	flags.StringVar(&o.realFile, "real", "", "the `GGUF` of a small model for llama.cpp, which must be in $KESTREL_LLAMA_DIR; it gets extra chatters, one for every five of --chatters")
 	flags.StringVar(&o.dir, "out", "", "the `folder` for the record and the logs")

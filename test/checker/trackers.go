@@ -14,8 +14,8 @@ type status struct {
 	Suspects       int
 	CatalogVersion int64 `json:"catalog_version"`
 	Versions       []struct {
-		Role     string
-		Protocol int
+		Role  string
+		Build string
 	}
 	Models []struct {
 		Name     string

@@ -36,14 +36,14 @@ func (s *swarm) rollUpgrade(ctx context.Context) {
 	}
 	upgradeEvery(2)
 	over := time.Now().Add(outageTime(s.patience))
-	s.await(survives, "an upgraded tracker has donors of both protocols", defaultPatience+s.slack, func() bool {
-		protocols := map[int]bool{}
+	s.await(survives, "an upgraded tracker has donors of both programs", defaultPatience+s.slack, func() bool {
+		builds := map[string]bool{}
 		for _, v := range s.ask(0).Versions {
 			if v.Role == donor {
-				protocols[v.Protocol] = true
+				builds[v.Build] = true
 			}
 		}
-		return len(protocols) > 1
+		return len(builds) > 1
 	})
 	sleep(ctx, time.Until(over))
 	upgradeEvery(1)

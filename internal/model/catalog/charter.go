@@ -116,20 +116,10 @@ func (c Charter) overrulesEpoch(epoch uint64) bool {
 	return epoch < c.Settled || slices.ContainsFunc(c.Thefts, func(theft Theft) bool { return epoch < theft.Epoch })
 }
 
-// StolenKeyIsRevivedIn reports whether another charter appoints a key that c lists as stolen, for an epoch that c does not overrule. Nodes of
-// 82c33128 go by epochs alone, so they keep whatever the thief signs under that charter.
-func (c Charter) StolenKeyIsRevivedIn(other Charter) bool {
-	return c.ListsTheft(other.Key) && !c.overrulesEpoch(other.Epoch)
-}
-
 // hasJoinedRevivalOf reports whether c has joined the move that revived old's stolen key.
 func (c Catalog) hasJoinedRevivalOf(old Catalog) bool {
-	return old.Epoch < c.Epoch && c.StolenKeyIsRevivedIn(old.Charter) && c.Fork(old).Version/EpochVersions >= old.Epoch
-}
-
-// OverrulesByNameAlone reports whether c follows old only because it names old's key as stolen.
-func (c Catalog) OverrulesByNameAlone(old Catalog) bool {
-	return c.hasJoinedRevivalOf(old) && !c.DescendsFrom(old.Stamp())
+	revived := c.ListsTheft(old.Key) && !c.overrulesEpoch(old.Epoch)
+	return revived && old.Epoch < c.Epoch && c.Fork(old).Version/EpochVersions >= old.Epoch
 }
 
 // SetCharter signs a new charter with the root key, and puts it in the catalogue. It also sets the

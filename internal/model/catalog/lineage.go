@@ -65,16 +65,12 @@ func (c Catalog) DescendsFrom(s Stamp) bool {
 
 // SetParents records that c was made from these catalogues, and so includes their changes.
 func (c *Catalog) SetParents(parents ...Catalog) {
-	c.SetParentsSince(math.MaxUint64, false, parents...)
+	c.SetParentsSince(math.MaxUint64, parents...)
 }
 
 // SetParentsSince is like SetParents, for a folder that may have parted from the swarm at any version from since on. However many
 // changes have been made, c goes on naming its ancestors that far back, so that Follows assumes nothing about the swarm's side.
-//
-// Nodes of 82c33128 do not read MoreAncestors. If its stamps are taken from the middle of the line, such a node refuses c while it
-// has one of those, or another branch. If they are the oldest, it accepts c in both cases. So the oldest are taken only if the
-// changes are spreading, which means that nodes may have any of them.
-func (c *Catalog) SetParentsSince(since uint64, spreading bool, parents ...Catalog) {
+func (c *Catalog) SetParentsSince(since uint64, parents ...Catalog) {
 	const middle = MaxAncestors / 2
 	all := joinLineages(parents)
 	// The oldest version is kept with all of its stamps or not at all, or Follows would take one of
@@ -83,16 +79,8 @@ func (c *Catalog) SetParentsSince(since uint64, spreading bool, parents ...Catal
 		oldest := all[0].Version
 		all = slices.DeleteFunc(all, func(s Stamp) bool { return s.Version == oldest })
 	}
-	// Once some stamps have moved, the next ones are taken from the same place.
-	next := slices.IndexFunc(all[:min(len(all), middle+1)], func(s Stamp) bool {
-		return slices.ContainsFunc(parents, func(parent Catalog) bool { return slices.Contains(parent.MoreAncestors, s) })
-	})
-	if next < 0 && spreading {
-		next = 0
-	} else if next < 0 {
-		next = middle
-	}
 	var more []Stamp
+	next := 0
 	for len(all) > MaxAncestors {
 		if slices.ContainsFunc(parents, func(parent Catalog) bool { return parent.Stamp() == all[next] }) {
 			next++

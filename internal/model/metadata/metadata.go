@@ -103,7 +103,7 @@ func (l *Store) Offer(envelope []byte, manifests ...*manifest.Manifest) (changed
 	if err != nil {
 		return false, err
 	}
-	if isRival(c, old.catalog) {
+	if c.Conflicts(old.catalog) {
 		return false, l.noteRival(c, envelope)
 	}
 	// Ignore a catalogue whose charter is older than the invite. Its signing key may have been

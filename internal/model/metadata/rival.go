@@ -23,9 +23,6 @@ type rival struct {
 	file string
 }
 
-// isRival reports whether c conflicts with own, or is a thief's that nodes of 82c33128 keep in place of own. The latter is only reported.
-func isRival(c, own catalog.Catalog) bool { return c.Conflicts(own) || own.OverrulesByNameAlone(c) }
-
 func rivalFiles() []string {
 	files := []string{"rival.json"}
 	for len(files) < maxRivals {
@@ -74,11 +71,11 @@ func (l *Store) RivalIsRetired() bool {
 	return l.Rival() != nil && len(l.RivalsInForce()) == 0
 }
 
-// RivalsInForce returns the catalogues that conflict with the current one, unless that has retired their keys, or declared them stolen.
+// RivalsInForce returns the catalogues that conflict with the current one, unless that has retired their keys.
 func (l *Store) RivalsInForce() (inForce []catalog.Catalog) {
 	own := l.Catalog()
 	for _, r := range *l.rivals.Load() {
-		if !own.Retires(r.catalog.Charter) && !own.OverrulesByNameAlone(r.catalog) {
+		if !own.Retires(r.catalog.Charter) {
 			inForce = append(inForce, r.catalog)
 		}
 	}
@@ -115,7 +112,7 @@ func (l *Store) loadRivals(own catalog.Catalog) {
 	var rivals []rival
 	for _, file := range rivalFiles() {
 		envelope := l.folder.read(file)
-		if c, err := catalog.Verify(envelope, l.invite.Root); err == nil && isRival(c, own) {
+		if c, err := catalog.Verify(envelope, l.invite.Root); err == nil && c.Conflicts(own) {
 			rivals = append(rivals, rival{c, envelope, file})
 		}
 	}
@@ -142,7 +139,7 @@ func (l *Store) noteRival(c catalog.Catalog, envelope []byte) error {
 
 // rivalsBeside returns the rivals whose changes c does not include.
 func (l *Store) rivalsBeside(c catalog.Catalog) []rival {
-	return slices.DeleteFunc(slices.Clone(*l.rivals.Load()), func(r rival) bool { return c.Follows(r.catalog) && !isRival(r.catalog, c) })
+	return slices.DeleteFunc(slices.Clone(*l.rivals.Load()), func(r rival) bool { return c.Follows(r.catalog) })
 }
 
 func usesFile(rivals []rival, file string) bool {

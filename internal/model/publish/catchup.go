@@ -301,7 +301,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		joined.Trackers = rest
 	}
 	joined.Invites = without(joined.Invites, joined.Revoked...)
-	joined.SetParentsSince(d.milestones.Agreed, false, parents...)
+	joined.SetParentsSince(d.milestones.Agreed, parents...)
 	d.Catalog = d.precautions.addTo(joined)
 	for _, theirs := range copies {
 		d.noteWithdrawals(theirs.Catalog)

@@ -69,8 +69,7 @@ func (f *Folder) update(edit func(*draft) error) error {
 		someRefuse = len(aheadOf(d.parent, copies)) > 0
 		d.confirmed = confirms(copies, d.parent)
 		d.milestones.Agreed = max(d.milestones.Agreed, latestAgreed(copies, d.parent))
-		trackerAnswers := slices.ContainsFunc(copies, func(c Copy) bool { return c.Path == "" })
-		d.SetParentsSince(d.milestones.Agreed, trackerAnswers && !d.unconfirmed, d.parent)
+		d.SetParentsSince(d.milestones.Agreed, d.parent)
 		if err := edit(d); err != nil {
 			// The command may be a repeat of one that made this very change, but could not sync it.
 			if syncErr := durable.SyncDir(f.dir); syncErr != nil {
@@ -144,7 +143,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		d.parent = withRetired(parent, f.unlistedEntries())
 		d.Retired = slices.Clone(d.parent.Retired)
 		d.Version++
-		d.SetParentsSince(d.milestones.Agreed, false, parent)
+		d.SetParentsSince(d.milestones.Agreed, parent)
 		d.DiscardIn = 0 // A discard holds only where an edit renews it.
 		if err := edit(d); errors.Is(err, errUnchanged) {
 			return nil

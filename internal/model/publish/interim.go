@@ -58,7 +58,6 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 		interim.Profiles = theirs.Profiles
 		interim.HeldBack = f.waitingVersions(d.parent, theirs, heldBack)
 		interim.HeldBackAfter = cmp.Or(theirs.HeldBackAfter, theirs.Version)
-		f.hideTakenBack(&interim, d.parent)
 		signer, err := f.loadSigner(d.Key)
 		if err != nil {
 			return err
@@ -69,27 +68,13 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 		if interim, err = catalog.Inspect(envelope); err != nil {
 			return err
 		}
-		d.SetParentsSince(d.milestones.Agreed, false, interim)
+		d.SetParentsSince(d.milestones.Agreed, interim)
 		d.Version++
 		d.renewDiscard()
 		d.keepInHistory(interim.Stamp(), envelope)
 		return nil
 	})
 	return envelope, heldBack, err
-}
-
-// hideTakenBack moves the ancestors that an interim catalogue does not follow to the list that earlier builds do not read. A node of
-// those builds then refuses it too, if it has had a version that is held back.
-func (f *Folder) hideTakenBack(interim *catalog.Catalog, parent catalog.Catalog) {
-	for _, stamp := range interim.Ancestors {
-		if stamp.Version <= interim.HeldBackAfter {
-			continue
-		}
-		if then, found := f.earlier(parent, stamp); found && !interim.Follows(then) {
-			interim.MoreAncestors = append(slices.Clip(interim.MoreAncestors), stamp)
-		}
-	}
-	interim.Ancestors = without(interim.Ancestors, interim.MoreAncestors...)
 }
 
 // waitingVersions returns the versions that the named models have had in ours and its ancestors, and that theirs has yet to

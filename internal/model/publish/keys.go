@@ -147,15 +147,6 @@ func (f *Folder) RotateStolenKey() error {
 	})
 }
 
-// HasRevivedStolenKey reports whether a move from an old backup has appointed a stolen key again, since the latest theft that was declared.
-func (f *Folder) HasRevivedStolenKey() bool {
-	c, _ := f.Catalog() // A catalogue that cannot be read lists no theft.
-	return len(c.Thefts) > 0 && slices.ContainsFunc(c.Lineage(), func(stamp catalog.Stamp) bool {
-		ancestor, found := f.earlier(c, stamp)
-		return found && c.StolenKeyIsRevivedIn(ancestor.Charter)
-	})
-}
-
 // NodeKeys names the tracker and the seed of one data folder.
 type NodeKeys struct{ Tracker, Seed wire.PeerID }
 

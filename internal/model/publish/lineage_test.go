@@ -57,7 +57,6 @@ func TestEveryUnconfirmedCatalogueIsFollowedByTheLatest(t *testing.T) {
 	}
 	makeChanges(t, confirmedAs(f, f), 1)
 	confirmed := must(f.Catalog())
-	confirmed.MoreAncestors = nil // Earlier builds do not read them.
 	for _, old := range line {
 		if !line[len(line)-1].Follows(old) || !confirmed.Follows(old) {
 			t.Fatalf("a node with version %d sees a conflict", old.Version)
@@ -70,7 +69,7 @@ func confirmedAs(f, tracker *Folder) *Folder {
 	return f.WithCopies(func() []Copy { return []Copy{{Envelope: must(tracker.Envelope()), Newest: true}} })
 }
 
-func TestAnEarlierBuildFollowsAnyNumberOfChangesThatATrackerHasPassedOn(t *testing.T) {
+func TestANodeFollowsAnyNumberOfChangesThatATrackerHasPassedOn(t *testing.T) {
 	t.Parallel()
 	f := newFolder(t)
 	unheard := backUp(t, f)
@@ -85,10 +84,9 @@ func TestAnEarlierBuildFollowsAnyNumberOfChangesThatATrackerHasPassedOn(t *testi
 	if latest.Follows(must(unheard.Catalog())) {
 		t.Error("the latest catalogue passes for the descendant of another branch")
 	}
-	latest.MoreAncestors = nil // Earlier builds do not read them.
 	for _, old := range line {
 		if !latest.Follows(old) {
-			t.Fatalf("an earlier build with version %d sees a conflict", old.Version)
+			t.Fatalf("a node with version %d sees a conflict", old.Version)
 		}
 	}
 	must(hearing(f, unheard).CatchUp(Unchosen, false))
@@ -97,15 +95,14 @@ func TestAnEarlierBuildFollowsAnyNumberOfChangesThatATrackerHasPassedOn(t *testi
 	}
 }
 
-func TestARestoredFolderDoesNotPassForADescendantWithAnEarlierBuild(t *testing.T) {
+func TestARestoredFolderDoesNotPassForADescendantOfTheSwarm(t *testing.T) {
 	t.Parallel()
 	swarm := newFolder(t)
 	restored := backUp(t, swarm)
 	check(t, swarm.Ban(nil, networks("192.0.2.0/24")))
 	makeChanges(t, hearing(restored, restored), catalog.MaxAncestors+10)
 	c := must(restored.Catalog())
-	c.MoreAncestors = nil // Earlier builds do not read them.
 	if c.Follows(must(swarm.Catalog())) {
-		t.Error("an earlier build would lose its ban")
+		t.Error("a node would lose its ban")
 	}
 }

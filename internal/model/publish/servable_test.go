@@ -196,8 +196,7 @@ func TestAnInterimCatalogueFromASnapshotTakesNoReplacementBack(t *testing.T) {
 	check(t, os.Remove(file))
 
 	interim := seed.announce(rolledBack)
-	asEarlierBuildsRead := catalog.Catalog{Version: interim.Version, Ancestors: interim.Ancestors}
-	if had := must(donor.Catalog()); !interim.Conflicts(had) || asEarlierBuildsRead.Follows(had) {
+	if had := must(donor.Catalog()); !interim.Conflicts(had) {
 		t.Error("a node that has the replacement goes back to the earlier version")
 	}
 	seed.saved = must(donor.Envelope()) // The tracker passes the rival on.

@@ -146,29 +146,16 @@ func joinedMove(t *testing.T) (f, thief *Folder) {
 	return f, thief
 }
 
-func TestAThiefWhomEarlierBuildsStillFollowAfterAJoinedMoveIsReported(t *testing.T) {
+func TestAJoinedMoveEndsTheThiefsCatalogueInEitherOrder(t *testing.T) {
 	f, thief := joinedMove(t)
-	server := follow(t, f)
-	must(server.Offer(must(thief.Envelope())))
-	if must(f.Catalog()).LatestTheft() <= must(thief.Catalog()).Epoch && server.Rival() == nil {
-		t.Fatal("no epoch overrules the thief, and the server notes no rival")
+	ours := must(f.Catalog())
+	misled, informed := follow(t, thief), follow(t, f)
+	must(misled.Offer(must(f.Envelope())))
+	must(informed.Offer(must(thief.Envelope())))
+	if misled.Catalog().Stamp() != ours.Stamp() || len(misled.RivalsInForce()) > 0 {
+		t.Error("a node that followed the thief does not take the operator's catalogue alone")
 	}
-	check(t, hearing(f, thief).Ban(nil, networks("10.0.0.0/8")))
-	if must(server.Offer(must(f.Envelope()))); !server.RivalIsRetired() || len(server.RivalsInForce()) > 0 {
-		t.Error("after a change the thief is forgotten, or is heeded")
-	}
-	check(t, hearing(f, thief).RotateStolenKey())
-	if must(server.Offer(must(f.Envelope()))); server.Rival() != nil {
-		t.Error("the thief is still reported after another declaration")
-	}
-}
-
-func TestAFolderKnowsOfARevivedKeyUntilTheTheftIsDeclaredAgain(t *testing.T) {
-	f, _ := joinedMove(t)
-	if !f.HasRevivedStolenKey() {
-		t.Error("the key passes for ended")
-	}
-	if check(t, f.RotateStolenKey()); f.HasRevivedStolenKey() {
-		t.Error("another declaration does not end it")
+	if informed.Catalog().Stamp() != ours.Stamp() || len(informed.RivalsInForce()) > 0 {
+		t.Error("a node that followed the operator heeds the thief")
 	}
 }

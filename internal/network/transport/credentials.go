@@ -36,9 +36,8 @@ type Ticket [ed25519.PublicKeySize]byte
 
 // credentials is what a peer has proved in a handshake.
 type credentials struct {
-	id      wire.PeerID
-	ticket  Ticket
-	version int
+	id     wire.PeerID
+	ticket Ticket
 }
 
 // VersionError reports a peer whose protocol is too old for this node, or too new.
@@ -90,7 +89,6 @@ func certified(chain []*x509.Certificate) (credentials, error) {
 	if speaks < wire.OldestVersion || oldest > wire.Version {
 		return c, &VersionError{speaks, oldest}
 	}
-	c.version = speaks
 
 	if pass := value[versionsBytes:]; len(pass) >= passBytes {
 		c.ticket = Ticket(pass)

@@ -22,12 +22,11 @@ const (
 // A Stream is an encrypted byte stream to an authenticated peer, over TCP, QUIC, a datagram session or a relay.
 type Stream struct {
 	net.Conn
-	remote  wire.PeerID
-	ticket  Ticket
-	version int
-	quic    *QUICConn
-	tcp     *net.TCPConn
-	relay   wire.PeerID
+	remote wire.PeerID
+	ticket Ticket
+	quic   *QUICConn
+	tcp    *net.TCPConn
+	relay  wire.PeerID
 	// admit has the stream's bytes counted as the node's. It is nil if they are counted in another way.
 	admit func()
 	// meter counts the bytes of a stream over TCP or QUIC, and is nil for any other.
@@ -57,9 +56,6 @@ func (p *Stream) Remote() wire.PeerID { return p.remote }
 
 // Ticket returns the public key of the named invite that the peer proved in the handshake.
 func (p *Stream) Ticket() Ticket { return p.ticket }
-
-// Version returns the wire.Version of the peer's program, or zero for a datagram session.
-func (p *Stream) Version() int { return p.version }
 
 // From returns the peer's present address. QUIC lets it change.
 func (p *Stream) From() netip.AddrPort { return p.from() }

@@ -120,7 +120,6 @@ func (s *Sockets) Secure(ctx context.Context, p *Stream, want *wire.PeerID) (*St
 	p.Conn = &gatheringTLS{Conn: c, records: records}
 	p.remote = remote.id
 	p.ticket = remote.ticket
-	p.version = remote.version
 	return s.adopt(p)
 }
 

@@ -22,8 +22,6 @@ const (
 	inventoryUnit      = 256
 	inventoryUnitsPerS = 128
 	inventoryBurst     = 4096
-	// undecidedVersion is the first version of the protocol whose donors send the second list, and say that they are busy only if they are.
-	undecidedVersion = 13
 )
 
 // ErrBusy reports a donor that is asked for its inventory too often, and will give it a little later.
@@ -53,10 +51,7 @@ func AskInventory(ctx context.Context, host *network.Host, donor wire.Peer, m *m
 	r.Weights = wire.RefuseWeights
 	inv.Kept, err = readIndexes(r, m)
 	inv.Invite = catalog.Key(conn.Ticket())
-	switch older := conn.Version() < undecidedVersion; {
-	case older && errors.Is(err, ErrBusy):
-		err = wire.ErrMalformed
-	case !older && err == nil:
+	if err == nil {
 		inv.Undecided, err = readIndexes(r, m)
 	}
 	return inv, err

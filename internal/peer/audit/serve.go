@@ -174,7 +174,7 @@ func (p *prover) testify(ctx context.Context, to network.Conn, c *wire.Challenge
 			}
 			// An import takes the place of the node's own file if that goes during the reading.
 			custody.Imported = custody.Imported || p.node.Custody(slice.Hash).Imported
-			if passesForAnchor := custody.Imported && to.Version() < custodyVersion; err == nil && !passesForAnchor {
+			if err == nil {
 				verified := &wire.Verified{Ref: spot.Ref, Custody: custody}
 				answer = append([]wire.Message{verified}, made.messages(slice, spot)...)
 			}

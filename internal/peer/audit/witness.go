@@ -12,12 +12,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Donors have served imported files since version 10 of the protocol, but have told them apart only since version 12.
-const (
-	lendingVersion = 10
-	custodyVersion = 12
-)
-
 // Testimony is what a witness has proved.
 type Testimony struct {
 	// Witness is the peer that has answered.
@@ -49,7 +43,6 @@ func ExamineWitness(ctx context.Context, host *network.Host, claim Claim) (Testi
 		t.Invite = catalog.Key(conn.Ticket())
 		if verdict == nil {
 			t.Proved = append(t.Proved, s)
-			custody.Imported = custody.Imported || (lendingVersion <= conn.Version() && conn.Version() < custodyVersion)
 			t.custody[s.Slice.Hash] = custody
 		}
 		if errors.Is(verdict, errRefused) {

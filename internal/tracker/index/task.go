@@ -58,7 +58,7 @@ type Task struct {
 	Trial bool
 	// Foreign means that another tracker gave the order, so its priority class is only a guess.
 	Foreign bool
-	// Raised means that the task replaces the donor's order for an extra copy. An earlier build goes on fetching it as that.
+	// Raised means that the task replaces the donor's order for an extra copy.
 	Raised bool
 
 	Overdue bool

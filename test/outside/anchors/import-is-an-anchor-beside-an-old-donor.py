@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Donors are trusted, and the seed is lost. One donor has a model's files, and another serves it from an imported file. The first one leaves, and then
-another program deletes that file. The importer runs 82c33128, or with --old-leaver the leaver does.
+another program deletes that file. The importer runs 56a64e4b, or with --old-leaver the leaver does.
 
 Control: both run the present program."""
 import os
@@ -16,7 +16,7 @@ def scenario():
     swarm.start()
     leaver, importer = swarm.member("leaver", ip="127.9.1.1"), swarm.member("importer", ip="127.9.2.1")
     if not CONTROL:
-        (leaver if "--old-leaver" in sys.argv else importer).command[0] = os.environ["KESTREL_82C33128"]
+        (leaver if "--old-leaver" in sys.argv else importer).command[0] = os.environ["KESTREL_56A64E4B"]
     leaver.donate("50MB")
     need(lambda: swarm.least("m") == 1, 90, "a whole copy")
     importer.do("import", "m", own := shutil.copy(path, f"{ROOT}/own.gguf"))

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A server is moved from a backup of before a theft, and a donor of 82c33128 follows the move. The server catches up while that donor is away, and a
+"""A server is moved from a backup of before a theft, and a donor of 56a64e4b follows the move. The server catches up while that donor is away, and a
 thief gives the donor a catalogue on top of the move. When it returns, the server must say so, and the step that it names must end the stolen key.
 
 Control: the thief signs nothing."""
@@ -24,7 +24,7 @@ def scenario():
     if not CONTROL:
         thief.do("ban", "203.0.113.0/24")
     op.host()
-    old = using(Node("old", op.invite), "82c33128").donate("50MB")
+    old = using(Node("old", op.invite), "56a64e4b").donate("50MB")
     op.await_heard([old])
     old.stop()
     for path in glob.glob(f"{old.dir}/donor/**/catalog.json", recursive=True):

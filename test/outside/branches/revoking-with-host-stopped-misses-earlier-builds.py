@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The second tracker and a donor run 82c33128. Another donor's id is revoked while both trackers are restarting. Unless the command fails, that donor
+"""The second tracker and a donor run 56a64e4b. Another donor's id is revoked while both trackers are restarting. Unless the command fails, that donor
 must get no slice of a version that is published afterwards.
 
 Control: the trackers stay up."""
@@ -9,13 +9,13 @@ from kit import least, small, using
 
 def scenario():
     op = Host(small("v1", 1)).host("--new-swarm")
-    second = using(Node("second", op.invite), "82c33128")
+    second = using(Node("second", op.invite), "56a64e4b")
     second.start("tracker", *second.listen)
     op.do("trackers", "--add", f"{second.id}@{second.ip}:{second.port}")
     revoked = Node("revoked", op.invite).donate("50MB")
     need(lambda: least(op, "m") == 1, 90, "the donor to count")
     op.do("enrol", "--present")
-    other = using(Node("other", op.invite), "82c33128").donate("50MB")
+    other = using(Node("other", op.invite), "56a64e4b").donate("50MB")
     op.await_heard([other])
     if not CONTROL:
         op.stop()

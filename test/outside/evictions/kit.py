@@ -1,14 +1,10 @@
 """Shared by the scripts in this folder."""
-import os
 import time
 
-OLD = os.environ.get("KESTREL_82C33128")
 
-
-def donor(swarm, i, disk, *flags, program=None):
+def donor(swarm, i, disk, *flags):
     """Starts a donor in a network of its own."""
     node = swarm.member(f"d{i}", ip=f"127.9.{i + 1}.1")
-    node.command[0] = program or node.command[0]
     return node.donate(disk, *flags)
 
 

@@ -194,10 +194,10 @@ class Run(load.Run):
 
     def references(self):
         super().references()
-        if self.by_old:  # A node of 82c33128 is compared with that program.
+        if self.by_old:  # A node of 56a64e4b is compared with that program.
             self.ref.start("host", "--new-swarm")
             reader, names = net.Node(self.w, "old reader", self.ref.space, None, None), {v: f"m{i}" for i, v in enumerate(self.files)}
-            reader.invite, net.KESTREL = self.ref.do("invite").stdout.strip(), os.environ["KESTREL_82C33128"]
+            reader.invite, net.KESTREL = self.ref.do("invite").stdout.strip(), os.environ["KESTREL_56A64E4B"]
             for v, name in names.items():
                 reader.do("import", name, self.files[v], check=True)
             self.ref.stop()

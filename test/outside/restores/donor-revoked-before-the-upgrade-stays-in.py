@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With 82c33128, a donor is enrolled by `enrol --present` and then revoked. The server is upgraded. `invite --list` calls the donor revoked, so it must be shut out.
+"""With 82c33128, a donor is enrolled by `enrol --present` and then revoked. The swarm is upgraded. `invite --list` calls the donor revoked, so it must be shut out.
 
 Control: it is revoked after the upgrade."""
 import json
@@ -9,14 +9,16 @@ from kit import await_copies, small, status, using
 
 def scenario():
     op = using(Host(small("v1", 1)), "82c33128").host("--new-swarm")
-    for i in range(3):
-        Node(f"donor{i}", op.invite).donate("50MB")
+    donors = [using(Node(f"donor{i}", op.invite), "82c33128").donate("50MB") for i in range(3)]
     await_copies(op, "m")
     op.do("enrol", "--present")
     key = next(i["name"] for i in json.loads(op.do("invite", "--list", "--json").stdout)["invites"] if i["enrolled"])
     op.stop()
     using(op, None if CONTROL else "82c33128").do("invite", "--revoke", key)
     using(op, None).host()
+    for donor in donors:
+        donor.stop()
+        using(donor, None).donate("50MB")
     op.do("ban", "198.51.100.0/24")  # The new program has now signed a catalogue too.
     def connected():
         return sum(p["count"] for p in status(op).get("peers") or [] if p["role"] == "donor")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The swarm has a second tracker and a donor of 82c33128. Another donor is enrolled by `enrol --present`, and is then revoked. It must get no slice of a
+"""The swarm has a second tracker and a donor of 56a64e4b. Another donor is enrolled by `enrol --present`, and is then revoked. It must get no slice of a
 version that is published after that.
 
 Control: every node runs the program under test."""
@@ -8,7 +8,7 @@ from kit import least, small, using
 
 
 def scenario():
-    build = None if CONTROL else "82c33128"
+    build = None if CONTROL else "56a64e4b"
     op = Host(small("v1", 1)).host("--new-swarm")
     second = using(Node("second", op.invite), build)
     second.start("tracker", *second.listen)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Nothing is restored. The tracker is restarted while the seed is down, so it confirms no catalogue. The operator makes 270 bans, and a donor of 82c33128 is switched
+"""Nothing is restored. The tracker is restarted while the seed is down, so it confirms no catalogue. The operator makes 270 bans, and a donor of 56a64e4b is switched
 off after the 135th. The seed and then the donor return. The donor must take the newest catalogue, and the operator must be able to sign.
 
 Control: the seed stays up."""
@@ -10,7 +10,7 @@ from kit import small, using
 def scenario():
     swarm = Swarm(m=small("v1", 1)).start()
     op = swarm.operator
-    donor = using(swarm.member("donor"), "82c33128").donate("50MB")
+    donor = using(swarm.member("donor"), "56a64e4b").donate("50MB")
     def heard():
         return donor.catalogue("donor") == op.catalogue("operator")
     if not CONTROL:

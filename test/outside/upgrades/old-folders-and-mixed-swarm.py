@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Folders of three earlier programs open whole, and a swarm that mixes 82c33128 with this program answers rightly.
+"""Folders of four earlier programs open whole, and a swarm that mixes 56a64e4b with this program answers rightly.
 
-KESTREL is the program under test. KESTREL_55B2BE3, KESTREL_9144A3CB and KESTREL_82C33128 are the earlier ones; each
+KESTREL is the program under test. KESTREL_55B2BE3, KESTREL_9144A3CB, KESTREL_82C33128 and KESTREL_56A64E4B are the earlier ones; each
 defaults to kestrel-COMMIT in the temporary folder. Run it in a network namespace of its own, with lo up.
-Arguments choose parts: 55b2be3, 9144a3cb, 82c33128, mixed. KEEP_LOGS names a folder for the nodes' logs.
+Arguments choose parts: 55b2be3, 9144a3cb, 82c33128, 56a64e4b, mixed. KEEP_LOGS names a folder for the nodes' logs.
 With --falsify it damages the old folders and the record of replies, to show that its checks can fail.
 It exits 0 if all holds, 1 if something does not, and 2 if it cannot tell.
 """
@@ -29,8 +29,8 @@ import urllib.error
 import urllib.request
 
 NEW = os.path.abspath(shutil.which(os.environ.get("KESTREL", "kestrel")) or "kestrel")
-OLD = {c: os.environ.get(f"KESTREL_{c.upper()}", f"{tempfile.gettempdir()}/kestrel-{c}") for c in ("55b2be3", "9144a3cb", "82c33128")}
-RELEASE = OLD["82c33128"]
+OLD = {c: os.environ.get(f"KESTREL_{c.upper()}", f"{tempfile.gettempdir()}/kestrel-{c}") for c in ("55b2be3", "9144a3cb", "82c33128", "56a64e4b")}
+RELEASE = OLD["56a64e4b"]
 FALSIFY = "--falsify" in sys.argv
 ROOT = tempfile.mkdtemp(prefix="kc-")
 ENV = {k: v for k, v in os.environ.items() if not k.startswith("KESTREL") and not k.lower().endswith("_proxy")}
@@ -185,7 +185,7 @@ def signed(op):
 
 
 def old_folders(commit):
-    old, latest = OLD[commit], commit == "82c33128"
+    old, latest = OLD[commit], commit in ("82c33128", "56a64e4b")
     files = {name: generate(name, seed) for seed, name in enumerate(("m1", "m2", "w", "i", "s"), 1)}
     op, root = Node("operator", old), f"{ROOT}/{commit}-root.pem"
     public = op.out("init", f"127.0.0.1:{op.port}")
@@ -348,7 +348,7 @@ def mixed():
         client.start()
     try:
         faults(random.Random(1))
-        say("upgrading the seed and the commands, beside a tracker of 82c33128")
+        say("upgrading the seed and the commands, beside a tracker of 56a64e4b")
         seed.end()
         seed.program = NEW
         seed.start()
