@@ -10,8 +10,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -100,6 +102,10 @@ type Config struct {
 	SeedOnly bool
 	// Edge, if it is not nil, is a wrapper that is put around every connection to a peer. The lab uses it to emulate links.
 	Edge network.Edge
+	// Stack and Medium, if they are not nil, take the place of the system's sockets, and of the disk under the slices.
+	// The lab sets them for virtual links.
+	Stack  transport.Stack
+	Medium store.Medium
 	// Rates, if it is not nil, replaces the link rates that the governor measures. The lab sets it for emulated links.
 	Rates func() network.Rates
 	// WebEdge, if it is not nil, carries the requests to models' web servers. The lab uses it to emulate their links.
@@ -136,7 +142,7 @@ func (c Config) pacing() network.Pacing {
 	switch {
 	// The governor, which is the congestion controller, cannot measure how full one of the lab's emulated links is, so it gets no
 	// say in the rates.
-	case c.Edge != nil:
+	case c.Edge != nil && c.Stack == nil:
 		return network.Unpaced
 	case c.WholeLink:
 		return network.Greedy

@@ -29,6 +29,7 @@ func startVolunteer(n *Node) (*Volunteer, error) {
 	v := new(Volunteer)
 	dir := filepath.Join(n.cfg.DataDir, SlicesDir)
 	opts := store.Options{CapBytes: n.cfg.DiskBytes, HeadroomBytes: n.cfg.HeadroomBytes, SiblingDir: n.cfg.siblingSlicesDir(), Log: n.log}
+	opts.Medium = n.cfg.Medium
 	if n.role == wire.Chatter {
 		opts = asCache(opts, n.cfg.DataDir)
 		ofOtherSwarms := modelsInUse(n.cfg.DataDir, n.swarmDir)

@@ -34,7 +34,7 @@ func (s *Store) VerifyOnDisk(hash manifest.Hash) error {
 	}
 	f, err := os.Open(FileOf(s.Dir(), e.slice).Path)
 	if err == nil {
-		err = verifyFile(bypassCache(f), e.slice)
+		err = verifyFile(s.throughMedium(e.slice, bypassCache(f)), e.slice)
 		f.Close()
 	}
 	return s.handleError(e, err)

@@ -112,6 +112,8 @@ type Options struct {
 	BeforeAdd func(manifest.Hash) error
 	// MayTakeIn, if it is set, is asked before Cache.Rescan takes in any files. It must not use the store.
 	MayTakeIn func() bool
+	// Medium, if it is set, stands between the store and the files of its slices.
+	Medium Medium
 	// Log receives warnings about damaged or undeletable files. If it is nil, they are discarded.
 	Log *slog.Logger
 }
@@ -162,7 +164,7 @@ func Open(dir string, opts Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot open the folder that stores the slices: %w", err)
 	}
-	return open(d, opts)
+	return open(withMedium(d, opts.Medium), opts)
 }
 
 func open(d disk, opts Options) (*Store, error) {

@@ -2,12 +2,10 @@
 
 package transport
 
-import "net"
-
 // tolerateLoss does nothing: this system lets no program choose its congestion control.
-func tolerateLoss(*net.TCPConn) {}
+func tolerateLoss(TCPConn) {}
 
 // leaveRateToGovernor does nothing, since only Linux sends over lanes.
-func leaveRateToGovernor(*net.TCPConn) {}
+func leaveRateToGovernor(TCPConn) {}
 
-func repeatSooner(*net.TCPConn) {}
+func repeatSooner(TCPConn) {}

@@ -17,11 +17,11 @@ import (
 //
 // Builds with the race detector do without it, since the detector learns from ordinary calls that a write comes before its read.
 type rawTCPConn struct {
-	*net.TCPConn
+	TCPConn
 	raw syscall.RawConn
 }
 
-func rawTCP(c *net.TCPConn) net.Conn {
+func rawTCP(c TCPConn) net.Conn {
 	raw, err := c.SyscallConn()
 	if err != nil {
 		return c

@@ -4,4 +4,4 @@ package transport
 
 import "net"
 
-func rawTCP(c *net.TCPConn) net.Conn { return c }
+func rawTCP(c TCPConn) net.Conn { return c }

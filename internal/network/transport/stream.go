@@ -25,7 +25,7 @@ type Stream struct {
 	remote wire.PeerID
 	ticket Ticket
 	quic   *QUICConn
-	tcp    *net.TCPConn
+	tcp    TCPConn
 	relay  wire.PeerID
 	// admit has the stream's bytes counted as the node's. It is nil if they are counted in another way.
 	admit func()
@@ -63,8 +63,11 @@ func (p *Stream) From() netip.AddrPort { return p.from() }
 // Relay returns the node that relays the stream, or zero if it is direct.
 func (p *Stream) Relay() wire.PeerID { return p.relay }
 
-// TCP returns the socket, if the stream has one of its own.
-func (p *Stream) TCP() *net.TCPConn { return p.tcp }
+// TCP returns the system's socket, if the stream has one of its own.
+func (p *Stream) TCP() *net.TCPConn {
+	c, _ := p.tcp.(*net.TCPConn)
+	return c
+}
 
 // Datagrams returns the datagram session that the stream is, or nil.
 func (p *Stream) Datagrams() *datagram.Conn {

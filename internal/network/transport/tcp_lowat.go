@@ -3,8 +3,6 @@
 package transport
 
 import (
-	"net"
-
 	"golang.org/x/sys/unix"
 )
 
@@ -14,10 +12,13 @@ const maxUnsentBytes = 128 << 10
 
 // limitUnsent stops the kernel from queueing seconds of weights ahead of a small,
 // urgent message. It is only an improvement, so errors are ignored.
-func limitUnsent(c *net.TCPConn) {
-	if raw, err := c.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-		})
+func limitUnsent(c TCPConn) { setTCPOption(c, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes) }
+
+// setTCPOption sets an option that a connection can do without.
+func setTCPOption(c TCPConn, option, value int) {
+	if ofStack, ok := c.(interface{ SetTCPOption(option, value int) }); ok {
+		ofStack.SetTCPOption(option, value)
+	} else if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, value) })
 	}
 }

@@ -2,7 +2,5 @@
 
 package transport
 
-import "net"
-
 // limitUnsent does nothing: this system has no such socket option.
-func limitUnsent(*net.TCPConn) {}
+func limitUnsent(TCPConn) {}
