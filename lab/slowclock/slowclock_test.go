@@ -10,12 +10,14 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/lab/twin"
 )
 
 // plainNap builds testdata/nap in the ordinary way.
 func plainNap(t *testing.T) string {
 	program := filepath.Join(t.TempDir(), "nap")
-	if _, err := runGo(t.Context(), ".", "build", "-o", program, "./testdata/nap"); err != nil {
+	if _, err := twin.RunGo(t.Context(), ".", "build", "-o", program, "./testdata/nap"); err != nil {
 		t.Fatal(err)
 	}
 	return program
@@ -52,7 +54,7 @@ func TestASlowableProgramNeedsNoToolchain(t *testing.T) {
 }
 
 func TestAPlainProgramBuildsItsTwin(t *testing.T) {
-	goCache, err := runGo(t.Context(), ".", "env", "GOCACHE")
+	goCache, err := twin.RunGo(t.Context(), ".", "env", "GOCACHE")
 	if err != nil {
 		t.Fatal(err)
 	}
