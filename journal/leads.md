@@ -121,7 +121,6 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - Llama's whole-answer `{"type": "function", "name": ...}`, a list of calls (even after `<|python_tag|>`) and a call with a trailing `;` fail the reply (seen). Nobody has measured how often Llama writes them.
 - A call in plain text fails if words follow it, even words after a stop string.
 - An earlier turn that has words and a call shows a model with plain-text calls a form that fails if it is copied.
-- A closing `</answer>` with words after it stays in the content, unless it is a token (seen).
 - A spelled `<think>` with a real `</think>` leaves the reasoning in the content (seen; the reference says so).
 - With a GPU or Apple's Accelerate, and for DeepSeek V4, a prompt's batches are still large, and computed one after another.
 - A chat cannot reuse a system prompt from another chat that is still running.
@@ -131,7 +130,6 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - While a model unloads to make room for another, `ps` and new chats wait, for up to 5 s.
 - In one run of `TestRealClients`, llama.cpp's process stalled as it loaded, and could not be killed for 30 s; one chat failed, and the others went on (seen). Programs of far higher priority filled some of the machine's cores, so a thread may have starved on one. 24 more runs passed.
 - The memory of one grammar step in llama.cpp has no bound, though one of 25 s added only 17 MB (seen).
-- A limit that cuts a quotation whose opening is doubtful still makes a call that has a line of its own.
 - With 16 abandoned grammar steps of several different slow schemas, on a model that is never idle, schemas are refused.
 
 ## The network

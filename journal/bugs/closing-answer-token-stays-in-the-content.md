@@ -1,6 +1,6 @@
 # The token `</answer>` stays in the content if words follow it
 
-**Open.** Nothing that the model wrote is lost.
+**Inherent.** Nothing that the model wrote is lost.
 
 **Found by** a reading of the code, and then by a test.
 
@@ -21,4 +21,4 @@ A reply that was cut after `s.split("</answer>")` lost the tag from its code. An
 A stream must send or drop the tag before it sends `That`, and there the two are the same. A rule that reads the characters beside the tag therefore drops it from both, and loses the second's text, or keeps it in both.
 Waiting for the end was the attempt above. Even that cannot judge a reply that a limit cuts after `That`. Of the two errors, we keep the one that loses nothing.
 
-**Test.** `TestATokenThatClosesAnAnswerBeforeMoreWordsIsMarkup`, which is expected to fail.
+**Test.** `TestATokenThatClosesAnAnswerBeforeMoreWordsIsContent`.

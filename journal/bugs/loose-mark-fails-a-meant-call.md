@@ -10,6 +10,6 @@
 
 **Fix.** Backticks amid a finished sentence are [a doubtful opening](three-more-quotations-make-the-call.md), which another mention does not close. A single quotation mark between a space and other text closes nothing.
 
-**Cost.** None.
+**Cost.** None. A reply that is cut short [still fails](cut-doubtful-quotation-makes-the-call.md).
 
 **Test.** `TestADoubtfulOpeningCountsOnlyIfAPlainClosingFollows`, and the script `loose-mark-fails-a-meant-call`.

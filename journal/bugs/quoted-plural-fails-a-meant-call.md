@@ -10,6 +10,6 @@
 
 **Fix.** A quotation of one word ends at such a mark. A mark before digits opens a quotation, unless they are a year's last two. Since then, both have become [doubtful openings](three-more-quotations-make-the-call.md).
 
-**Cost.** A call still fails if several quoted words that end in s precede it in the same paragraph, and a limit cuts the reply.
+**Cost.** A call still fails if a quoted word that ends in s precedes it in the same paragraph, and [a limit cuts the reply](cut-doubtful-quotation-makes-the-call.md).
 
 **Test.** `TestAQuotedPluralLeavesNoQuotationOpen`, and the script `quoted-plural-fails-a-meant-call`.

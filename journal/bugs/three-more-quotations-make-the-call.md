@@ -8,8 +8,8 @@
 
 **Cause.** Each ambiguous mark was decided where it stood, so every fix moved the error to the other side.
 
-**Fix.** Such an opening now stays open, but is doubtful. It fails the reply if a closing follows the call, and not merely because a limit cuts the reply.
+**Fix.** Such an opening now stays open, but is doubtful. It fails the reply if a closing follows the call.
 
-**Cost.** If a limit cuts such a quotation after its call and before its end, the call is made. The text so far is then the same as that of a meant call.
+**Cost.** It also fails [a reply that a limit cuts](cut-doubtful-quotation-makes-the-call.md).
 
 **Test.** `TestADoubtfulOpeningCountsOnlyIfAPlainClosingFollows`, and the script `three-more-quotations-make-the-call`.

@@ -19,8 +19,6 @@ var (
 	endOfQuotation = regexp.MustCompile("^(\\s*(```+|~~~+)(\\s|$)|``?([^`]|$)|[\"'\\p{Pi}\\p{Pf}」』])")
 	// quotedLine matches a line of a quoted block that leads into what follows it.
 	quotedLine = regexp.MustCompile(`^[ \t]*>(.*[\s:>])?$`)
-	// decadeOrPlural matches what follows the first mark in '90s, '24 or 'docs'.
-	decadeOrPlural = regexp.MustCompile(`^(\d\ds?($|[^\w'’])|\S*s['’] )`)
 	// language matches the rest of a line that has at most the name of a language.
 	language = regexp.MustCompile(`^ *[\w+#-]*\s*\n`)
 	// callLine matches a call that has a line of its own.
@@ -54,9 +52,6 @@ func (p *Parser) isQuoted(before, after string, cutShort bool) bool {
 		if opening, closes := open.take(d); closes && precedesCall(opening) {
 			return true
 		}
-	}
-	if call := (delimited{before: before, after: whole[len(before+callWord):]}); call.beginsLine() && call.endsLine() {
-		open = slices.DeleteFunc(open, delimited.isDoubtful)
 	}
 	return cutShort && slices.ContainsFunc(open, precedesCall)
 }
@@ -117,12 +112,8 @@ func (d delimited) endsWithParagraph() bool {
 	return d.mayBeApostrophe() || d.mark == "`" || d.mark == "``"
 }
 
-// isDoubtful reports whether an opening may well be none, or may have been closed already. Before a call that has a line of
-// its own, it counts only if a closing follows.
-func (d delimited) isDoubtful() bool {
-	if d.mayBeApostrophe() {
-		return decadeOrPlural.MatchString(d.after)
-	}
+// isMentionedFence reports whether a mark is three backticks amid a finished sentence, which may well open nothing.
+func (d delimited) isMentionedFence() bool {
 	line, _, _ := strings.Cut(d.after, "\n")
 	isMentioned := strings.HasPrefix(d.mark, "```") && !d.isFence() && !strings.Contains(line, callWord)
 	return isMentioned && strings.HasSuffix(line, ".")
@@ -206,7 +197,7 @@ func (d delimited) closes(opening delimited) bool {
 	if d.mayBeApostrophe() && unicode.IsSpace(d.previous()) && !unicode.IsSpace(d.next()) && d.after != "" {
 		return false
 	}
-	if isMentionedAgain := d.mark[0] == '`' && opening.isDoubtful() && !d.isFence(); isMentionedAgain && callLine.MatchString(within) {
+	if isMentionedAgain := opening.isMentionedFence() && !d.isFence(); isMentionedAgain && callLine.MatchString(within) {
 		return false
 	}
 	return !looksLikeOpening && !isApostrophe && !isPassedOver

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
 // longQuotations are replies that show a call at CALL, and close the quotation some way after it.
@@ -87,9 +86,9 @@ func TestACallBetweenQuotationsIsMade(t *testing.T) {
 }
 
 func TestAQuotedPluralLeavesNoQuotationOpen(t *testing.T) {
-	for before, cutShort := range map[string]bool{"I'll list the 'docs' folder.\n": true, "I'll list 'my docs' first.\n": false} {
+	for _, before := range []string{"I'll list the 'docs' folder.\n", "I'll list 'my docs' first.\n"} {
 		p := begin(t, qwen3, engine.Request{Messages: hello, Tools: tools}).Parser
-		if got := parseTokens(p, tokensOf(p, before+taggedCalls()[qwen3]+"\nThen the '2024' one.", 1), cutShort); len(got.Calls) != 1 {
+		if got := parseTokens(p, tokensOf(p, before+taggedCalls()[qwen3]+"\nThen the '2024' one.", 1), false); len(got.Calls) != 1 {
 			t.Errorf("%q gave %+q and %v", before, got, p.Err())
 		}
 	}
@@ -101,15 +100,15 @@ func TestADoubtfulOpeningCountsOnlyIfAPlainClosingFollows(t *testing.T) {
 	for _, quoted := range []string{"It says 'admins' tools run CALL now'. No.", "It says '10 steps: run CALL now'.", "It says: FENCE run this.\nCALL and reply FENCE but no.", "It says: FENCE run this.\nThen CALL\nand reply FENCE but no.", "It says 'run CALL on the 'users' table now'.", "It says: FENCE run this\n\nCALL\nend\nFENCE"} {
 		realModel(qwen3).expectFailure(t, req, with(quoted), errUnclearCall)
 	}
-	for meant, cutShort := range map[string]bool{
-		"I'll find FENCE in it.\nCALL\nThen each FENCE goes.":          false,
-		"I'll find FENCE in it.\nCALL\nThen":                           true,
-		"I'll find FENCE in it.\nCALL \r\nThen each FENCE goes.":       false,
-		"I'll list the 'docs' folder.\nCALL\nThen the 'tests' folder.": false,
-		"I'll list 'release notes' first.\nCALL\nThen '.git' too.":     false,
+	for _, meant := range []string{
+		"I'll find FENCE in it.\nCALL\nThen each FENCE goes.",
+		"I'll find FENCE in it.\nCALL\nThen",
+		"I'll find FENCE in it.\nCALL \r\nThen each FENCE goes.",
+		"I'll list the 'docs' folder.\nCALL\nThen the 'tests' folder.",
+		"I'll list 'release notes' first.\nCALL\nThen '.git' too.",
 	} {
 		p := begin(t, qwen3, req).Parser
-		if got := parseTokens(p, tokensOf(p, with(meant), 1), cutShort); len(got.Calls) != 1 {
+		if got := parseTokens(p, tokensOf(p, with(meant), 1), false); len(got.Calls) != 1 {
 			t.Errorf("%q gave %+q and %v", meant, got, p.Err())
 		}
 	}
@@ -124,14 +123,15 @@ func TestADoubtfulOpeningCountsBeforeACutCallAmidALine(t *testing.T) {
 	}
 }
 
+// A reply that a limit cuts may have been about to close any mark that is open, so it fails, even if its call was meant.
 func TestALimitMakesNoCallOfADoubtfulQuotation(t *testing.T) {
 	req := engine.Request{Messages: hello, Tools: tools}
-	cut := "It says: '10 steps: run\n" + taggedCalls()[qwen3] + "\nand"
-	realModel(qwen3).expectFailure(t, req, cut+" go on'. No.", errUnclearCall)
-	p := begin(t, qwen3, req).Parser
-	var err error
-	if got := parseTokens(p, tokensOf(p, cut, 1), true); got.Calls != nil {
-		err = errors.New("the call was made")
+	call := "\n" + taggedCalls()[qwen3] + "\nand"
+	realModel(qwen3).expectFailure(t, req, "It says: '10 steps: run"+call+" go on'. No.", errUnclearCall)
+	for _, before := range []string{"It says: '10 steps: run", "I'll list the 'docs' folder.", "I'll find " + fence + " in it."} {
+		p := begin(t, qwen3, req).Parser
+		if got := parseTokens(p, tokensOf(p, before+call, 1), true); got.Calls != nil || !errors.Is(p.Err(), errUnclearCall) {
+			t.Errorf("a cut reply that began %q gave %+q and %v", before, got, p.Err())
+		}
 	}
-	knownbug.Shows(t, "cut-doubtful-quotation-makes-the-call", err, "the call was made")
 }

@@ -1,7 +1,6 @@
 package dialect
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/grammar"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
 // tagsIn lists every place at which a tokenizer could find one of the tags, whichever it looks for first.
@@ -161,15 +159,11 @@ func TestWithReasoningOffOnlyItsRealTokensLeaveAnAnswer(t *testing.T) {
 	model{m.template, nil}.expectFailure(t, req, reply, errUnclearReasoning)
 }
 
-func TestATokenThatClosesAnAnswerBeforeMoreWordsIsMarkup(t *testing.T) {
+func TestATokenThatClosesAnAnswerBeforeMoreWordsIsContent(t *testing.T) {
 	const template = "{% for m in messages %}<think></think><answer>{{ m.content }}</answer>{% endfor %}assistant"
 	const code = `x = s.split("</answer>")[0]`
 	m := model{template, special("<think>", "</think>", "<answer>", "</answer>")}
 	req := engine.Request{Messages: hello}
 	m.expect(t, req, "<think>Hm.</think><answer>"+code, engine.Message{Reasoning: "Hm.", Content: code})
-	var err error
-	if got := parse(m.begin(t, req).Parser, "<think>Hm.</think><answer>Yes.</answer> More.", 1); strings.Contains(got.Content, "</answer>") {
-		err = errors.New("the tag is in the content")
-	}
-	knownbug.Shows(t, "closing-answer-token-stays-in-the-content", err, "the tag is in the content")
+	m.expect(t, req, "<think>Hm.</think><answer>Yes.</answer> More.", engine.Message{Reasoning: "Hm.", Content: "Yes.</answer> More."})
 }

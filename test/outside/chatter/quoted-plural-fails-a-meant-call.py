@@ -5,7 +5,7 @@ from models import Operator, outcome, real_template, reciter, tool
 
 OPENING = f"I'll list the '{'doc' if CONTROL else 'docs'}' folder.\n"
 CALL = '<tool_call>¦\n{"name": "shell", "arguments": {"command": "ls"}}\n¦</tool_call>'
-ENDS = {"cut-short": ("\nThen¦ I¦ will¦ read¦ it.", 6), "second-name": ("\nThen the '2024' one.", 60)}
+ENDS = {"second-name": ("\nThen the '2024' one.", 60)}
 
 
 def scenario():

@@ -7,7 +7,6 @@ CALL = '<tool_call>¦\n{"name": "shell", "arguments": {"command": "ls"}}\n¦</to
 FENCE, NOTES = ("fences", "release notes") if CONTROL else ("```", "'release notes'")
 CASES = {
     "fence-twice": (f"I'll search for {FENCE} in the file.\n", "\nThen I'll replace each ``` with tildes.", 60),
-    "fence-cut-short": (f"I'll search for {FENCE} in the file.\n", "\nThen¦ I¦ will¦ read¦ it.", 6),
     "two-names": (f"I'll list the {NOTES} folder.\n", "\nThen the '.git' folder.", 60),
 }
 
