@@ -337,7 +337,11 @@ func (t *Template) message(m engine.Message) any {
 	}
 	var calls []any
 	for _, call := range m.Calls {
-		calls = append(calls, jinja.Dict("id", call.ID, "type", "function", "function", jinja.Dict("name", call.Name, "arguments", jinja.FromJSON(call.Arguments))))
+		var arguments any = call.Arguments
+		if !t.takesArgumentsAsText {
+			arguments = jinja.FromJSON(call.Arguments)
+		}
+		calls = append(calls, jinja.Dict("id", call.ID, "type", "function", "function", jinja.Dict("name", call.Name, "arguments", arguments)))
 	}
 	if calls != nil {
 		fields = append(fields, "tool_calls", jinja.List(calls...))

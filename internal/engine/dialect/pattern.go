@@ -285,6 +285,13 @@ func (d dialect) opensArgument(text string) bool {
 
 func (d dialect) valuesHaveOwnLines() bool { return strings.Contains(string(d.argument), "\n$VALUE\n") }
 
+// withoutPadding returns the text between an argument's tags, less the white space that the pattern has on each side of a value.
+func (d dialect) withoutPadding(text string) string {
+	before, after, _ := strings.Cut(string(d.argument), "$VALUE")
+	text = strings.TrimPrefix(text, before[len(strings.TrimRightFunc(before, unicode.IsSpace)):])
+	return strings.TrimSuffix(text, strings.TrimSuffix(after, trimLeft(after)))
+}
+
 func (r *reader) object() bool {
 	var raw json.RawMessage
 	d := json.NewDecoder(strings.NewReader(r.rest))
@@ -310,10 +317,7 @@ func (r *reader) arguments() bool {
 		if r.escapesKeys {
 			key = strings.NewReplacer("&amp;", "&", "&quot;", `"`).Replace(key)
 		}
-		value := r.slots["$VALUE"]
-		if r.valuesHaveOwnLines() {
-			value = strings.TrimSuffix(strings.TrimPrefix(value, "\n"), "\n")
-		}
+		value := r.withoutPadding(r.slots["$VALUE"])
 		keys = append(keys, key)
 		kinds = append(kinds, r.slots["$TYPE"])
 		texts[key] = value

@@ -4,7 +4,6 @@ package dialect
 // place of their texts. To look for the texts themselves would not do, since templates trim and escape them.
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -68,7 +67,7 @@ func (t *Template) learnForms() {
 	t.needsLevel = err != nil || on == off
 	if !t.ignoresUser {
 		t.rendersTools = t.rendersTools && !t.dropsTools()
-		t.foreignCalls = t.foreignCalls || (t.rendersCalls && t.writesUnreadableCalls())
+		t.foreignCalls = t.foreignCalls || (t.rendersCalls && !t.learnCalls())
 	}
 }
 
@@ -80,32 +79,6 @@ func (t *Template) dropsTools() bool {
 		if prompt, err := t.render(req, messages[first:]); err == nil && !strings.Contains(prompt, probe) {
 			return true
 		}
-	}
-	return false
-}
-
-// writesUnreadableCalls reports whether the template shows an earlier call in a form that the parser cannot read. Its model would
-// write that form too, although it has a known family's signature.
-func (t *Template) writesUnreadableCalls() bool {
-	tools := toolsOf([]engine.Tool{{Name: probe}})
-	// Some templates take only IDs of nine characters.
-	for _, id := range []string{"functions." + probe + ":0", "123456789"} {
-		prompt, _ := t.render(engine.Request{}, []engine.Message{
-			{Role: "user", Content: "Hello"},
-			{Role: "assistant", Calls: []engine.Call{{ID: id, Name: probe, Arguments: "{}"}}},
-			{Role: "tool", CallID: id, Content: "Hello"},
-		})
-		if !strings.Contains(prompt, probe) {
-			continue
-		}
-		for _, form := range []pattern{t.call, cmp.Or(t.variant, t.call)} {
-			for _, rest := range strings.Split(prompt, form.opening())[1:] {
-				if call, _ := t.readCall(form.opening()+rest, tools, t.isBare()); call != nil {
-					return false
-				}
-			}
-		}
-		return true
 	}
 	return false
 }

@@ -30,6 +30,8 @@ type Template struct {
 
 	// takesParts has the roles whose content the template reads only as a list of typed parts.
 	takesParts map[string]bool
+	// takesArgumentsAsText means that the template wants a call's arguments as the text of their JSON, and not as an object.
+	takesArgumentsAsText bool
 	// ignoresUser means that the template renders a user's message in no form. See CheckTemplate.
 	ignoresUser bool
 	// omitsEffortNone means that the template turns reasoning off only if it is given no reasoning_effort.
