@@ -14,6 +14,8 @@ export const isAwaitingReply = () => current.turns.some(isUnderWay);
 let replying = null;
 // current is the conversation that is open.
 let current = null;
+// offered has the names of the models to choose from.
+let offered = { published: [], withdrawn: [] };
 // unsaved has the conversations that did not fit in the browser's storage, by their ids.
 const unsaved = new Map();
 // collecting has a promise for each reply that is being read in the background, by the reply's id.
@@ -25,17 +27,45 @@ const readSettings = () => Object.fromEntries(new FormData($("#settings form")))
 const isReplyingHere = () => replying?.conversation.id === current.id;
 // inMemory returns the conversations of which this tab has a copy that it may yet save.
 const inMemory = () => [current, replying?.conversation, ...unsaved.values()].filter(Boolean);
-const changed = () => events.dispatchEvent(new Event("change"));
 
-// offer sets the models to choose from. A conversation keeps its model, even one that has since been withdrawn.
-export function offer(names) {
+function changed() {
+  rememberChoices();
+  events.dispatchEvent(new Event("change"));
+}
+
+// rememberChoices keeps the model and the settings with the draft, for a reload of a conversation that has not been saved.
+function rememberChoices() {
+  remember("model", current.model ?? "");
+  remember("settings", JSON.stringify(current.settings));
+}
+
+// remember keeps a text until the tab is closed, unless it is too long for the browser's storage.
+function remember(key, text) {
+  try {
+    sessionStorage.setItem(key, text);
+  } catch {
+    sessionStorage.removeItem(key);
+  }
+}
+
+// offer sets the models to choose from: those that are published, and the withdrawn ones that are still on this machine.
+export function offer(published, withdrawn) {
+  offered = { published, withdrawn };
+  if (showModel()) changed();
+}
+
+// showModel selects the open conversation's model, even one that has since been withdrawn. It returns whether another was selected.
+function showModel() {
+  const before = $("#model").value;
+  const names = [...offered.published, ...offered.withdrawn];
   current.model ||= names[0] ?? "";
   const choices = [...new Set([...names, current.model])].filter(Boolean);
   if (choices.join() !== [...$("#model").options].map((option) => option.value).join()) {
-    $("#model").replaceChildren(...choices.map((name) => new Option(name)));
+    $("#model").replaceChildren(...choices.map((name) => new Option(name, name)));
   }
   $("#model").value = current.model;
   showSend();
+  return current.model !== before;
 }
 
 // showSend offers Stop only in the conversation that is being answered. A tab follows one reply at a time, so the others wait.
@@ -56,7 +86,7 @@ function show(conversation) {
   current = conversation.id === replying?.conversation.id ? replying.conversation : conversation;
   sessionStorage.setItem("open", current.id);
   for (const [name, value] of Object.entries(current.settings)) $("#settings form").elements[name].value = value;
-  offer([...$("#model").options].map((option) => option.value));
+  showModel();
   showConversation();
   changed();
 }
@@ -157,7 +187,11 @@ function showSaved() {
   else showList();
 }
 
-const openNew = () => open(conversations.create(current?.model, readSettings()));
+// openNew opens an empty conversation with the same settings, and the same model unless that is no longer published.
+function openNew() {
+  const model = offered.published.includes(current.model) ? current.model : (offered.published[0] ?? current.model);
+  open(conversations.create(model, readSettings()));
+}
 
 function save(conversation) {
   if (conversation.turns.length === 0) return;
@@ -360,13 +394,7 @@ $("#prompt").onkeydown = (event) => {
 
 // A message that has not been sent outlasts a reload.
 $("#prompt").value ||= sessionStorage.getItem("draft") ?? "";
-$("#prompt").oninput = () => {
-  try {
-    sessionStorage.setItem("draft", $("#prompt").value);
-  } catch {
-    sessionStorage.removeItem("draft"); // It is too long for the browser's storage.
-  }
-};
+$("#prompt").oninput = () => remember("draft", $("#prompt").value);
 
 $("#new").onclick = () => {
   openNew();
@@ -381,6 +409,7 @@ $("#model").onchange = () => {
 
 $("#settings form").oninput = () => {
   current.settings = readSettings();
+  rememberChoices();
   save(current);
 };
 
@@ -393,8 +422,7 @@ addEventListener("storage", (event) => {
 
 // A tab that has been reloaded goes on with its own reply.
 const reopened = conversations.load(sessionStorage.getItem("open"));
-if (reopened) show(reopened);
-else openNew();
+show(reopened ?? conversations.create(sessionStorage.getItem("model"), JSON.parse(sessionStorage.getItem("settings")) ?? readSettings()));
 const unfinished = conversations.all().find(({ turns }) => turns.at(-1).replyId === (sessionStorage.getItem("replying") ?? ""));
 if (unfinished) follow(unfinished.id === current.id ? current : unfinished, unfinished.turns.at(-1).waiting ? "PUT" : "GET");
 

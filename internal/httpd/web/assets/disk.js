@@ -1,9 +1,6 @@
-// This module runs the buttons that fill and free this machine's disk: donating, and removing a model.
+// This module runs the buttons that start and stop the donating of disk.
 
-/** @typedef {(path: string, options: RequestInit) => Promise<Response>} Ask */
-
-/** @param {string} id */
-const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+import { ask, byId, plain } from "./page.js";
 
 /**
  * act sends a request, and shows any refusal in the element with the given id.
@@ -15,19 +12,18 @@ async function act(id, request) {
   try {
     await request();
   } catch (error) {
-    byId(id).textContent = /** @type {Error} */ (error).message.replaceAll("`", "");
+    byId(id).textContent = plain(error);
     byId(id).scrollIntoView({ block: "nearest" });
   }
 }
 
 /**
  * showDonation offers to start donating, or to stop.
- * @param {Ask} ask
  * @param {{ slices: number } | null} donor
  * @param {boolean} isLeaving
  * @param {number} unservedBytes is the size of the copies that an earlier run has donated.
  */
-export function showDonation(ask, donor, isLeaving, unservedBytes) {
+export function showDonation(donor, isLeaving, unservedBytes) {
   const isDonating = donor !== null && !isLeaving;
   byId("donate").hidden = isDonating;
   byId("leave").hidden = !isDonating && unservedBytes === 0;
@@ -43,23 +39,6 @@ export function showDonation(ask, donor, isLeaving, unservedBytes) {
   byId("leave").onclick = () => {
     if (confirm("Stop donating, and delete the copies that this machine keeps for the swarm?")) {
       act("donate-refusal", () => ask("ui/donation", { method: "DELETE" }));
-    }
-  };
-}
-
-/**
- * showRemove offers to delete what chats have fetched of a model, unless model is empty.
- * @param {Ask} ask
- * @param {string} model
- */
-export function showRemove(ask, model) {
-  byId("remove").hidden = !model;
-  byId("remove").onclick = () => {
-    if (confirm(`Delete what your chats have fetched of ${model}? Donated copies, imported files and your conversations stay.`)) {
-      act("remove-refusal", async () => {
-        const response = await ask("ui/remove", { method: "POST", body: new URLSearchParams({ model }) });
-        if ((await response.json()) === 0) throw new Error("No disk was freed. What is here of this model is donated, imported, or shared with another model.");
-      });
     }
   };
 }

@@ -1,7 +1,7 @@
 // This module runs the form for the owner's limits, and the Pause button. A change applies at once and is saved, as with
 // kestrel config.
 
-import { $, ask, get } from "./page.js";
+import { $, ask, get, plain } from "./page.js";
 
 // events dispatches "change" when the user has changed a limit on this page.
 export const events = new EventTarget();
@@ -9,15 +9,19 @@ export const events = new EventTarget();
 const form = $("#limits form");
 
 // refresh shows the limits in force, except in a field that is being edited or was refused.
-export async function refresh(isDonor) {
+export async function refresh() {
   const limits = await get("ui/limits");
   const paused = limits.paused === "true";
   $("#pause").textContent = paused ? "Resume" : "Pause";
   $("#pause").onclick = () => change("paused", paused ? "" : "true");
-  form.elements.disk.parentElement.hidden = !isDonor;
   for (const field of form.elements) {
     if (field !== document.activeElement && !field.ariaInvalid) field.value = limits[field.name].replace(/^0$/, "unlimited");
   }
+}
+
+// offerDisk shows or hides the field for a donor's disk.
+export function offerDisk(isDonor) {
+  form.elements.disk.parentElement.hidden = !isDonor;
 }
 
 // change sends a setting's new value to the node, and returns whether the node accepted it.
@@ -28,7 +32,7 @@ async function change(name, value) {
     const response = await ask("ui/limits", { method: "POST", body: new URLSearchParams({ name, value }) });
     ({ override } = await response.json());
   } catch (error) {
-    refusal = error.message.replaceAll("`", "");
+    refusal = plain(error);
   }
   $("#refusal").textContent = refusal;
   $("#overridden").hidden = !override;

@@ -1,5 +1,6 @@
 // This module draws a model as a grid. The dense slices are on top, and the pages of any lookup table in a thin line under
 // them. Below those is a row for each layer, with a column for each expert.
+// @ts-nocheck
 
 import { element } from "./page.js";
 

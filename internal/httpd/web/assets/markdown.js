@@ -35,7 +35,16 @@ const allowed = {
   RETURN_DOM_FRAGMENT: true,
 };
 
+// render shows as plain text what cannot be rendered, such as quotations nested deeper than the stack.
 export function render(text) {
+  try {
+    return renderMarkdown(text);
+  } catch {
+    return element("p", text, "plain");
+  }
+}
+
+function renderMarkdown(text) {
   const fragment = purifier.sanitize(markdown.parse(text), allowed);
   for (const link of fragment.querySelectorAll("a")) Object.assign(link, { target: "_blank", rel: "noreferrer" });
   for (const code of fragment.querySelectorAll("pre > code")) decorate(code);

@@ -1,6 +1,13 @@
 // This module has what the volunteer's page and the tracker's share: requests to the node, and the formatting of numbers.
+// @ts-nocheck
 
 export const $ = (selector, root = document) => root.querySelector(selector);
+
+/** @type {(id: string) => HTMLElement} */
+export const byId = (id) => document.getElementById(id);
+
+// plain returns a message or an error from the node, without the backquotes that mark commands in a terminal.
+export const plain = (message) => (message.message ?? message).replaceAll("`", "");
 
 export function element(tag, text = "", className = "") {
   return Object.assign(document.createElement(tag), { textContent: text, className });
@@ -51,21 +58,22 @@ export async function ask(path, options) {
   throw Object.assign(new Error(isJSON ? JSON.parse(body).error.message : body), { status: response.status, isJSON });
 }
 
-export const get = async (path) => (await ask(path)).json();
+export const get = async (path, options = {}) => (await ask(path, options)).json();
 
 // poll calls refresh repeatedly, except while the page is hidden, and waits restMs() between calls. It returns a function
-// that ends the current wait at once.
+// that has the next call made at once, or as soon as the current one has ended.
 export function poll(refresh, restMs) {
   let wake = () => {};
   document.addEventListener("visibilitychange", () => wake());
   (async () => {
     for (;;) {
+      const woken = new Promise((resolve) => (wake = resolve));
       try {
         if (!document.hidden) await refresh();
       } catch (error) {
         showLink(error instanceof TypeError ? "Kestrel is not running" : error.message, false);
       }
-      await new Promise((resolve) => setTimeout((wake = resolve), restMs()));
+      await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, restMs()))]);
     }
   })();
   return () => wake();
