@@ -70,8 +70,9 @@ test-deps:
 	scripts/install-client-packages.sh
 	XDG_STATE_HOME=$(HOME)/.cache CGO_ENABLED=0 go run ./cmd/kestrel engine install --if-missing
 
-lint: $(GOLANGCI_LINT) ## Check style, and that packages import only downwards.
+lint: $(GOLANGCI_LINT) ## Check style, that packages import only downwards, and that no large type grows.
 	$(GOLANGCI_LINT) run
+	go run ./lab/size
 	scripts/lint-scripts.sh
 
 cross: ## Check that the product builds without cgo on every platform.
