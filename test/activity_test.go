@@ -9,8 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"golang.org/x/time/rate"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -47,15 +46,26 @@ func TestTheOperatorSeesAStarvedChatButNoPrivateOne(t *testing.T) {
 func TestASeedWithNoLimitShowsItsUpload(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t)
-	// A pull is over long before the seed's next heartbeat. It is repeated only in case the test has missed that.
-	pulls := rate.Sometimes{Interval: 4 * wire.Heartbeat}
-	eventually(t, "the tracker knows that the seed has sent the model in one heartbeat", func() bool {
-		pulls.Do(func() { s.volunteer().run("pull", "--all", model) })
-		_, figure, _ := strings.Cut(s.trackerPage(t, "/metrics"), `kestrel_swarm_seed_bytes_per_second{role="tracker"}`)
-		var bytesPerS float64
-		_, err := fmt.Sscan(figure, &bytesPerS)
-		check(t, err)
-		models := bytesPerS * wire.Heartbeat.Seconds() / modelBytes
+	// A pull may span several heartbeats, so their figures are added up. It is repeated in case the test has missed one.
+	eventually(t, "the tracker knows that the seed has sent the model once", func() bool {
+		pull := s.volunteer().begin("pull", "--all", model)
+		var models, last float64
+		var quietFrom time.Time
+		eventually(t, "the pull has ended, and the seed has reported since", func() bool {
+			_, figure, _ := strings.Cut(s.trackerPage(t, "/metrics"), `kestrel_swarm_seed_bytes_per_second{role="tracker"}`)
+			var bytesPerS float64
+			_, err := fmt.Sscan(figure, &bytesPerS)
+			check(t, err)
+			if bytesPerS != last {
+				models += bytesPerS * wire.Heartbeat.Seconds() / modelBytes
+				last = bytesPerS
+			}
+			if quietFrom.IsZero() && pull.hasExited() {
+				quietFrom = time.Now()
+			}
+			return !quietFrom.IsZero() && time.Since(quietFrom) > 2*wire.Heartbeat
+		})
+		pull.succeed()
 		return 0.8 < models && models < 1.3
 	})
 }

@@ -56,7 +56,12 @@ func (s *swarm) tryBan() {
 	s.awaitTrueCount(0, "a donor counts again after its ban is lifted", defaultPatience+s.slack)
 }
 
-func (s *swarm) tryLowerCaps() { s.lowerCaps(func() {}) }
+func (s *swarm) tryLowerCaps() {
+	if s.halvingNeedsDiscard(s.donorCount / 3) {
+		s.discard()
+	}
+	s.lowerCaps(func() {})
+}
 
 // lowerCaps halves the disks of a third of the donors and chatters, all at once and as they run, and then gives them back.
 // They must be within those caps a minute after meanwhile has returned.

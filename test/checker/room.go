@@ -15,12 +15,20 @@ func (s *swarm) needsDiscard(gone []*machine) bool {
 	if s.trustNobody {
 		return s.untrustedLack(gone) > 0
 	}
-	return s.roomWithout(gone) < 0
+	return s.roomWithout(gone, s.isPassing) < 0
+}
+
+// halvingNeedsDiscard reports whether three copies cannot fit once some donors have halved their disks, even though every retired
+// slice that an origin has makes way.
+func (s *swarm) halvingNeedsDiscard(donors int) bool {
+	s.look()
+	mustStay := func(name string) bool { return s.isPassing(name) && !s.onOrigin(name) }
+	return s.roomWithout(nil, mustStay) < donors*s.donorBytes()/2
 }
 
 // roomWithout returns how many bytes the honest donors that stay can spare, once they have three copies of each listed slice, and
-// one of each retired slice that they have now. If it is negative, only the loss of a last copy could make room for a repair.
-func (s *swarm) roomWithout(gone []*machine) (bytes int) {
+// one of each retired slice that must stay. If it is negative, only the loss of a last copy could make room for a repair.
+func (s *swarm) roomWithout(gone []*machine, mustStay func(slice string) bool) (bytes int) {
 	s.census.mu.Lock()
 	defer s.census.mu.Unlock()
 	passing := map[string]bool{}
@@ -30,7 +38,7 @@ func (s *swarm) roomWithout(gone []*machine) (bytes int) {
 		}
 		bytes += s.donorBytes() / sliceBytes * sliceBytes
 		for name := range s.census.holdings[m].sound {
-			if s.isPassing(name) && !passing[name] {
+			if mustStay(name) && !passing[name] {
 				passing[name] = true
 				bytes -= weightBytes(name)
 			}

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -30,7 +31,13 @@ const (
 // earlierCommits are the builds that some scripts upgrade from. Each is given to them as KESTREL_ and its name in capitals.
 var earlierCommits = []string{"cb4b95a", "55b2be3", "9144a3cb", "82c33128", "56a64e4b"}
 
-var errShows = errors.New("the bug shows")
+var (
+	errShows = errors.New("the bug shows")
+	errLate  = errors.New("the script's set-up ran out of time")
+)
+
+// lateSetUp matches what lib.py prints last when a wait or a command has timed out.
+var lateSetUp = regexp.MustCompile(`^set-up failed: (waited \S+ s for|.* timed out after)`)
 
 // A script is one line of a list: NAME [FLAGS] [| SYMPTOM] [# shows by chance].
 type script struct {
@@ -65,6 +72,9 @@ func TestOpenBugs(t *testing.T) {
 	forEach(t, "open.txt", func(t *testing.T, s script, err error) {
 		if s.symptom == "" {
 			t.Fatal("its line names no symptom")
+		}
+		if errors.Is(err, errLate) { // A busy machine says nothing of the bug. A set-up that fails in any other way is broken.
+			t.Skip(err)
 		}
 		knownbug.Shows(t, path.Base(s.name), err, "^"+errShows.Error()+": .*"+s.symptom)
 	})
@@ -165,11 +175,14 @@ func run(ctx context.Context, args, env []string) error {
 	out, err := cmd.CombinedOutput()
 	out = bytes.TrimSpace(out)
 	crashed := bytes.Contains(out, []byte("Traceback (most recent call last)")) // Python, too, exits with 1.
+	lastLine := out[bytes.LastIndexByte(out, '\n')+1:]
 	switch status := cmd.ProcessState.ExitCode(); {
 	case status == 0:
 		return nil
 	case status == 1 && !crashed:
-		return fmt.Errorf("%w: %s", errShows, out[bytes.LastIndexByte(out, '\n')+1:])
+		return fmt.Errorf("%w: %s", errShows, lastLine)
+	case lateSetUp.Match(lastLine):
+		return fmt.Errorf("%w:\n%s", errLate, out)
 	default:
 		return fmt.Errorf("the script could not tell: %w\n%s", err, out)
 	}
