@@ -1,6 +1,6 @@
 # Leads that nobody has followed up
 
-Outside tests and reviews left these suspicions. None has a page in [the journal's bugs](README.md#bugs), and a later fix may have removed some.
+Outside tests and reviews left these suspicions. None has a page in [the journal's bugs](bugs/README.md), and a later fix may have removed some.
 Those that say *seen* happened on the real programs, mostly once. The rest come from reading the code. Show a lead before you fix it, and then give it a page and take it out of this list.
 The outside tests since 82c33128 have [pages of their own](README.md#leads-of-outside-tests).
 

@@ -32,9 +32,12 @@ func TestLinksResolve(t *testing.T) {
 func TestTheJournalsIndexIsComplete(t *testing.T) {
 	journal := os.DirFS("../../journal")
 	listed := links(prose(t, journal, "README.md"))
+	for _, bug := range links(prose(t, journal, "bugs/README.md")) {
+		listed = append(listed, "bugs/"+bug)
+	}
 	for _, page := range files(t, journal, ".md") {
 		if page != "README.md" && !slices.Contains(listed, page) {
-			t.Errorf("journal/README.md does not list %s; add a line for it", page)
+			t.Errorf("neither journal/README.md nor journal/bugs/README.md lists %s; add a line for it", page)
 		}
 	}
 }
