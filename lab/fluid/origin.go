@@ -42,20 +42,22 @@ func (o *origin) release(need plan.Need, now float64) (readyS float64) {
 	if !o.model.Published.Timed || o.model.StagedS > 0 {
 		return now
 	}
-	var wanted []slice
+	readyS = now
+	var first []slice
 	for _, miss := range need {
 		for _, index := range miss.Slices {
-			wanted = append(wanted, slice{miss.Layer, index})
+			if leftS, queued := o.leftS[slice{miss.Layer, index}]; queued {
+				readyS = max(readyS, leftS)
+			} else {
+				first = append(first, slice{miss.Layer, index})
+			}
 		}
 	}
-	slices.SortFunc(wanted, func(a, b slice) int { return cmp.Or(a.layer-b.layer, a.index-b.index) })
-	readyS = now
-	for _, s := range wanted {
-		if _, queued := o.leftS[s]; !queued {
-			o.freeS = max(o.freeS, now) + plan.SliceMB(o.model, s.layer, s.index)*8/o.upMbit
-			o.leftS[s] = o.freeS
-		}
-		readyS = max(readyS, o.leftS[s])
+	slices.SortFunc(first, func(a, b slice) int { return cmp.Or(a.layer-b.layer, a.index-b.index) })
+	for _, s := range slices.Compact(first) {
+		o.freeS = max(o.freeS, now) + plan.SliceMB(o.model, s.layer, s.index)*8/o.upMbit
+		o.leftS[s] = o.freeS
+		readyS = o.freeS
 	}
 	return readyS
 }

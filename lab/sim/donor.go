@@ -43,7 +43,7 @@ func (d *donor) obey(s *session, orders *wire.Orders) {
 	}
 	for _, e := range orders.Evict {
 		if d.claim(s, e.Ref) {
-			d.node.after(proofTime, func() { d.done(e.Ref, d.evict(e)) })
+			d.node.after(proofTime, func() { d.evict(e) })
 		}
 	}
 }
@@ -86,7 +86,7 @@ func (d *donor) copy(class wire.Class, refs []manifest.Ref) {
 	finish := func(bool) {
 		for _, ref := range refs {
 			if n.disk.has(ref) && !n.w.settling {
-				n.w.result.CopiedBytes += int64(n.w.slice(ref).Bytes)
+				n.traffic.CopiedBytes += int64(n.w.slice(ref).Bytes)
 			}
 			d.done(ref, n.disk.has(ref))
 		}
@@ -107,19 +107,23 @@ func (d *donor) copy(class wire.Class, refs []manifest.Ref) {
 	n.fetch(class, refs, finish)
 }
 
-// evict deletes a slice if enough witnesses have it, and reports whether it is gone.
-func (d *donor) evict(e wire.Eviction) bool {
+// evict deletes a slice if enough witnesses have it.
+func (d *donor) evict(e wire.Eviction) {
 	n := d.node
-	proved := 0
-	for _, witness := range e.Witnesses {
-		if h := n.w.host(witness.ID); h.keeps(e.Ref) {
-			proved++
+	n.betweenWindows(func() {
+		proved := 0
+		for _, witness := range e.Witnesses {
+			if h := n.w.host(witness.ID); h.keeps(e.Ref) {
+				proved++
+			}
 		}
-	}
-	if proved >= wire.Floor && n.disk.has(e.Ref) {
-		n.remove(e.Ref)
-	}
-	return !n.disk.has(e.Ref)
+		n.after(0, func() {
+			if proved >= wire.Floor && n.disk.has(e.Ref) {
+				n.remove(e.Ref)
+			}
+			d.done(e.Ref, !n.disk.has(e.Ref))
+		})
+	})
 }
 
 // keeps reports whether the host has a sound copy of a slice, and would serve it.

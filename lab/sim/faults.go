@@ -19,7 +19,7 @@ func (w *world) injectFault(i int) {
 		}
 	}
 	var victims []*host
-	for _, id := range w.plan.Victims(i, live, func(id int) int64 { return w.hosts[id].sentBytes }) {
+	for _, id := range w.plan.Victims(i, live, func(id int) int64 { return w.hosts[id].sentBytes.Load() }) {
 		victims = append(victims, w.hosts[id])
 	}
 	if e.Do != scenario.Slow && e.Do != scenario.Rot && e.Do != scenario.Pause {
@@ -82,12 +82,12 @@ func (h *host) takeDown(how scenario.Action) {
 	h.holds++
 	h.excludeTurn()
 	if how == scenario.Leave && p.node != nil {
-		p.fire(p.node.leave)
+		p.after(0, p.node.leave)
 		p.leaving = true
-		h.w.after(leaveTime, func() { p.dead = true })
+		h.w.after(leaveTime, p.bury)
 		return
 	}
-	p.dead = true
+	p.bury()
 	switch {
 	case how == scenario.Rewind && h.snapshot != nil:
 		h.disk = h.snapshot.clone()

@@ -39,7 +39,7 @@ func (f *fetch) seedBusy(now time.Duration) {
 
 // fetch calls done when the slices are on the disk, or cannot be had.
 func (n *node) fetch(class wire.Class, refs []manifest.Ref, done func(ok bool)) *fetch {
-	f := &fetch{class: class, chunkAt: n.w.now, progressAt: n.w.now, done: done}
+	f := &fetch{class: class, chunkAt: n.now(), progressAt: n.now(), done: done}
 	for _, ref := range refs {
 		if !n.disk.has(ref) {
 			n.sched.Want(ref, class)
@@ -61,10 +61,10 @@ func (n *node) fetch(class wire.Class, refs []manifest.Ref, done func(ok bool)) 
 // extendDeadlines reports progress on a slice to the fetches that wait for it, and to the copies that are queued behind those.
 func (n *node) extendDeadlines(ref manifest.Ref, news func(*fetch, time.Duration)) {
 	for _, f := range n.fetches[ref] {
-		news(f, n.w.now)
+		news(f, n.now())
 		for _, behind := range n.queued {
 			if behind.class >= f.class {
-				news(behind, n.w.now)
+				news(behind, n.now())
 			}
 		}
 	}
@@ -72,10 +72,10 @@ func (n *node) extendDeadlines(ref manifest.Ref, news func(*fetch, time.Duration
 
 // watch fails a fetch whose patience has run out.
 func (n *node) watch(f *fetch) {
-	n.after(f.progressAt+patience-n.w.now, func() {
+	n.after(f.progressAt+patience-n.now(), func() {
 		switch {
 		case f.done == nil:
-		case n.w.now-f.progressAt >= patience:
+		case n.now()-f.progressAt >= patience:
 			n.endFetch(f, false)
 		default:
 			n.watch(f)

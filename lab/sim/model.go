@@ -3,9 +3,9 @@ package sim
 import (
 	"crypto/sha256"
 	"fmt"
+	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
@@ -22,9 +22,8 @@ type model struct {
 	// all lists the index of every slice of the model.
 	all []uint32
 	// seeded holds, for each slice, the chunks that a seed has sent at least once.
-	seeded []manifest.ChunkSet
-	// lastLikely is what schedule.Likely last returned, and lastDemand is what it was given.
-	lastDemand, lastLikely []wire.Demand
+	seeded   []manifest.ChunkSet
+	seededMu sync.Mutex
 }
 
 func newModel(id manifest.ModelID, spec *scenario.Model, chunkKiB int) (*model, error) {

@@ -28,7 +28,7 @@ func (f facts) Fits(bytes int64) bool {
 	if n.Role == scenario.Donor {
 		return n.disk.freeBytes() >= 2*bytes+n.disk.capBytes/repairReserve
 	}
-	return n.relayCacheQuota.paidOffAt-n.w.now < relayCacheSlices*relayCacheRefill && n.disk.freeBytes() >= 2*bytes
+	return n.relayCacheQuota.paidOffAt-n.now() < relayCacheSlices*relayCacheRefill && n.disk.freeBytes() >= 2*bytes
 }
 
 // chargeRelayCache counts a newly stored slice against the quota, unless the slice is for the node's own use.
@@ -39,6 +39,6 @@ func (n *node) chargeRelayCache(ref manifest.Ref, claimed bool) {
 	c := &n.chat
 	guessed := c.poller != nil && slices.ContainsFunc(c.poller.listed, func(d wire.Demand) bool { return c.model.ref(d.Index) == ref })
 	if !guessed && !n.sched.Fills(ref) {
-		n.relayCacheQuota.paidOffAt = max(n.relayCacheQuota.paidOffAt, n.w.now) + relayCacheRefill
+		n.relayCacheQuota.paidOffAt = max(n.relayCacheQuota.paidOffAt, n.now()) + relayCacheRefill
 	}
 }

@@ -18,8 +18,11 @@ type repair struct {
 // copies counts the donors that keep a slice, up to most.
 func (w *world) copies(ref manifest.Ref, most int) (n int) {
 	for _, h := range w.donors {
-		if n < most && h.keeps(ref) {
+		if h.keeps(ref) {
 			n++
+		}
+		if n == most {
+			break
 		}
 	}
 	return n

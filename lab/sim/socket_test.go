@@ -19,18 +19,22 @@ func newBench(links ...[2]float64) *bench {
 	b := &bench{world: &world{}, arrived: map[string]time.Duration{}}
 	for _, l := range links {
 		h := &host{Node: &plan.Node{}, w: b.world, delay: 10 * time.Millisecond}
+		h.lossRand = rand.New(rand.NewPCG(1, 1))
+		h.up.sender = h
 		h.up.setRate(l[0] * 1e6)
 		h.down.setRate(l[1] * 1e6)
 		h.process = &process{host: h}
 		b.hosts = append(b.hosts, h)
 		b.processes = append(b.processes, h.process)
 	}
+	b.startClock()
 	return b
 }
 
 func (b *bench) connect(from, to int) *socket {
 	s := connect(b.processes[from], b.processes[to])
-	s.far.receive = func(payload any) { b.arrived[payload.(string)] = b.now }
+	s.far.receive = func(payload any) { b.arrived[payload.(string)] = s.far.owner.now() }
+	b.processes[from].at(0, call(func() {})) // A host finds what has been written when it next runs.
 	return s
 }
 
@@ -76,9 +80,7 @@ func TestCalibratedLinksCost(t *testing.T) {
 	sendUp := func(isCalibrated bool, lossPercent float64, downBytes int) time.Duration {
 		b := newBench([2]float64{1, 30}, [2]float64{30, 30})
 		b.hosts[0].Link = plan.Link{LossPercent: lossPercent, BufferMs: 100}
-		if isCalibrated {
-			b.links.calibrated = &calibrated{rng: rand.New(rand.NewPCG(1, 1)), hosts: b.hosts}
-		}
+		b.links.calibrated = isCalibrated
 		b.connect(0, 1).write("up", 1e6)
 		b.connect(1, 0).write("down", downBytes)
 		b.expect(t, nil)

@@ -9,8 +9,9 @@ import (
 // accountant fills in the ledger of the uplinks at each look. It says why they idle only if the run is explained.
 type accountant struct {
 	w *world
-	// usedBytes is how much each host's uplink had carried at the last look.
+	// usedBytes is how much each host's uplink had carried at the last look, and pages holds each uplink's account since then.
 	usedBytes []float64
+	pages     []uplinks.Account
 
 	// waiting is the set of hosts whose engines are waiting for slices.
 	waiting bitset
@@ -21,10 +22,10 @@ type accountant struct {
 
 func newAccountant(w *world) *accountant {
 	for _, h := range w.hosts {
-		h.delivered = uplinks.Account{} // The start phase does not count.
+		h.takeDelivered() // The start phase does not count.
 	}
 	return &accountant{
-		w: w, usedBytes: make([]float64, len(w.hosts)),
+		w: w, usedBytes: make([]float64, len(w.hosts)), pages: make([]uplinks.Account, len(w.hosts)),
 		waiting: newBitset(len(w.hosts)), lacked: make([]bitset, len(w.hosts)), lackedByAny: newBitset(w.slices),
 	}
 }
@@ -43,16 +44,21 @@ func (a *accountant) look(x *holdings) {
 			a.noteLacks(h, x)
 		}
 	}
-	var accounts [uplinks.Classes]uplinks.Account
-	for _, h := range a.w.hosts {
-		page := h.delivered
-		page.CapacityBytes = h.up.nominalBytesPerS * lookPeriod.Seconds()
-		idleBytes := page.CapacityBytes - (h.up.usedBytes - a.usedBytes[h.ID])
-		h.delivered = uplinks.Account{}
-		a.usedBytes[h.ID] = h.up.usedBytes
+	a.w.inParallel(len(a.w.hosts), minPortsPerCore, func(id int) {
+		h := a.w.hosts[id]
+		page := h.takeDelivered()
+		idleBytes := h.up.nominalBytesPerS*lookPeriod.Seconds() - (h.up.usedBytes - a.usedBytes[id])
+		a.usedBytes[id] = h.up.usedBytes
 		if demandBytes > 0 && h.serves() {
+			page.CapacityBytes = h.up.nominalBytesPerS * lookPeriod.Seconds()
 			page.Bytes[a.whyIdle(h, x)] = idleBytes
-			accounts[uplinks.ClassOf(h.Node)].Add(&page)
+		}
+		a.pages[id] = page
+	})
+	var accounts [uplinks.Classes]uplinks.Account
+	for id := range a.pages {
+		if page := &a.pages[id]; page.CapacityBytes > 0 {
+			accounts[uplinks.ClassOf(&a.w.plan.Nodes[id])].Add(page)
 		}
 	}
 	a.w.result.Uplinks.Enter(lookPeriod, accounts, demandBytes)
@@ -132,6 +138,15 @@ func (h *host) countDelivery(f *frame, fate uplinks.Fate, freshBytes int) {
 	if fate != uplinks.Needed && fate != uplinks.Early {
 		freshBytes = f.bytes
 	}
-	h.delivered.Bytes[fate] += float64(freshBytes)
-	h.delivered.Bytes[uplinks.Repeated] += float64(f.bytes - freshBytes)
+	h.delivered[fate].Add(int64(freshBytes))
+	h.delivered[uplinks.Repeated].Add(int64(f.bytes - freshBytes))
+}
+
+// takeDelivered returns what countDelivery has noted since the last call.
+func (h *host) takeDelivered() (a uplinks.Account) {
+	for fate := range h.delivered {
+		a.Bytes[fate] = float64(h.delivered[fate].Load())
+	}
+	clear(h.delivered[:])
+	return a
 }

@@ -57,7 +57,7 @@ func Summarise(w io.Writer, outcomes []Outcome, worst int) {
 	table.Flush()
 	printCauses(w, outcomes)
 	printUplinks(w, &ledger)
-	fmt.Fprintf(w, "\nswarms: %d, turns: %d, simulated in %.0f s of one core\n", all.Swarms, all.Turns, tookS)
+	fmt.Fprintf(w, "\nswarms: %d, turns: %d, whose runs add up to %.0f s\n", all.Swarms, all.Turns, tookS)
 	fmt.Fprintf(w, "swarms with a usage profile: %d\n", profiled)
 	if stopped > 0 {
 		fmt.Fprintf(w, "swarms that were stopped early: %d. Their open turns count with the least excess that they could still have had.\n", stopped)

@@ -43,7 +43,7 @@ func (ref *Reference) add(ctx context.Context, p *plan.Plan, model, path string)
 	for first := range workers {
 		g.Go(func() error {
 			// One engine serves many chatters, so that it reads each slice once.
-			r := &recorder{File: file}
+			r := &recorder{File: file, read: make([]bool, file.Len())}
 			e := synth.New(file, r, synth.Options{})
 			for id := first; id < len(p.Nodes); id += workers {
 				if chat := p.Nodes[id].Chat; chat != nil && chat.Model == model {
@@ -80,6 +80,8 @@ func (ref *Reference) play(ctx context.Context, p *plan.Plan, id int, e *synth.E
 // recorder is a full local copy that notes which experts one chatter asks it for.
 type recorder struct {
 	*synth.File
+	// read says, for each slice, whether the engine has read it for any chatter.
+	read []bool
 	// asked says, for each slice, whether the chatter has asked for it in any turn.
 	asked []bool
 	// asks is how many requests the engine has made in this turn. It makes one for each layer of each pass.
@@ -102,4 +104,14 @@ func (r *recorder) Acquire(ctx context.Context, ask []int) (release func(), err 
 		}
 	}
 	return r.File.Acquire(ctx, ask)
+}
+
+// Read returns a slice's bytes only the first time. The engine keeps its hash, and reads it again in later turns only so that a
+// store can find damage. Those reads would be nearly all the cost of a large swarm's reference.
+func (r *recorder) Read(ctx context.Context, slice int, buf []byte) ([]byte, error) {
+	if r.read[slice] {
+		return buf[:0], nil
+	}
+	r.read[slice] = true
+	return r.File.Read(ctx, slice, buf)
 }

@@ -1,0 +1,27 @@
+# The simulation runs on all cores
+
+**Decision.** Each simulated host has its own clock and its own heap of events. All hosts run side by side through windows of 10 ms, which is the quickest path between two of them,
+and only the sharing of the links and the world's own events are serial. The result is the same on any number of cores. What each turn needs still comes from the real engine. This stands.
+
+**Problem.** A release to 10,000 people needed about ten hours of one core, so the policy was tuned on a fifth of a tenth of it, where other things decide p99.
+
+## Why the cores cannot change the result
+
+A heap is ordered by time, then by the event's author, then by that author's own count. So it does not matter when a posting from another core lands. The rest is four rules, at the top of `lab/sim/window.go`.
+Three things had reached from one host into another, and became requests that run between windows: a witness's proof of its copy, whether a peer has a stream to a tracker, and a process's own exit.
+
+## Options
+
+| | |
+|---|---|
+| a tick's schedulers in parallel | They are 60% of the time, so it could gain 2.5 times at most. [Not tried](simulation-speed.md). |
+| hosts dealt to fixed shards, each with a timing wheel | The seed and the trackers are far heavier than other hosts, and the load moves as the crowd arrives. Not tried. |
+| **a heap for each host, and cores that take hosts from a counter** | Chosen. |
+| barriers that spin | They would crawl on a shared machine. Goroutines are started for each phase instead, and only as many as have work. |
+
+`flat-machines` on five seeds had sums of 413 s (p99) and 168 s (mean) with the one timing wheel, and has 416 and 169.
+
+## What each turn needs
+
+We expected to need a second way to draw needs, straight from the routing law and with no engine, and a trial did so. But the engine's arithmetic was not the cost. Each turn read every slice again, as it must
+on a real store, and the reference made a system call for each. The reference now reads a slice once. The 20,000 turns of `target` take 49 s of processor time, the picks are exactly those of the lab, and there is no second router to keep right.

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/lab/calibration"
+)
+
+const (
+	// step is how often the links are shared out. Within a step, the moment at which a
+	// packet leaves is worked out exactly.
+	step = 10 * time.Millisecond
+	// minPortsPerCore is how many ports must be in use in a step for each core that is woken to move their bytes.
+	minPortsPerCore = 256
+)
+
+// links moves the bytes of all connections.
+type links struct {
+	// calibrated means that the links have the overheads, queues and losses of real ones.
+	calibrated bool
+	sharer     sharer
+	// relayed lists the claims of this step's connections that go through a tracker.
+	relayed []*claim
+}
+
+// claimLinks lists what the host's sockets ask of the links, in the step that ends at end.
+func (h *host) claimLinks(end time.Duration) {
+	h.claims = h.claims[:0]
+	sending := h.sending[:0]
+	for _, s := range h.sending {
+		if s.owner.dead || s.far.owner.buried {
+			s.drop()
+		}
+		if len(s.packets) == 0 {
+			s.sending = false
+			continue
+		}
+		sending = append(sending, s)
+		if s.held() {
+			s.free = end
+		}
+		if s.free < end {
+			top := lower(s.up.bytesPerS, s.down.bytesPerS)
+			if h.w.links.calibrated {
+				top = lower(top, calibration.TopBytesPerS(s.warmBytes, 2*s.delay))
+			}
+			most := top * min(end-s.free, step).Seconds()
+			h.claims = append(h.claims, claim{socket: s, relay: s.relay, up: s.up, down: s.down, want: lower(s.queued, most), topBytesPerS: top})
+		}
+	}
+	clear(h.sending[len(sending):])
+	h.sending = sending
+}
+
+// carry divides the links' capacity for the step that ends now among the sockets, and sends their bytes.
+func (w *world) carry() {
+	l := &w.links
+	l.sharer.reset()
+	l.relayed = l.relayed[:0]
+	for _, h := range w.running {
+		for i := range h.claims {
+			c := &h.claims[i]
+			l.sharer.add(c)
+			if c.relay != nil {
+				l.relayed = append(l.relayed, c)
+				c.relay.busyCircuits++
+			}
+		}
+	}
+	for _, c := range l.relayed {
+		c.topBytesPerS = lower(c.topBytesPerS, c.relay.up.bytesPerS/float64(c.relay.busyCircuits))
+		c.want = lower(c.want, c.topBytesPerS*step.Seconds())
+	}
+	for _, h := range w.trackers {
+		h.busyCircuits = 0
+	}
+	used := l.sharer.share()
+	w.inParallel(len(used), minPortsPerCore, func(i int) {
+		p := used[i]
+		p.govern(w.now)
+		if p.sender != nil {
+			p.sender.transmit()
+		}
+	})
+	if l.calibrated {
+		w.inParallel(len(w.hosts), minPortsPerCore, func(id int) { w.hosts[id].calibrate() })
+	}
+}
+
+// transmit sends the bytes that the host's claims have got.
+func (h *host) transmit() {
+	sendBuffer := calibration.EmulatedSendBuffer
+	if h.w.links.calibrated {
+		sendBuffer = calibration.SendBuffer
+	}
+	for i := range h.claims {
+		c := &h.claims[i]
+		bytesPerS := lower(c.level/step.Seconds(), c.topBytesPerS)
+		c.socket.send(c.got, bytesPerS, h.w.now)
+		c.socket.admit(bytesPerS * sendBuffer.Seconds())
+	}
+}
