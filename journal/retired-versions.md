@@ -19,6 +19,6 @@ If that build signed the catalogue at which two sides parted, a join makes a lis
 
 **Size.** An entry is about 160 bytes when signed, so the list is 41 kB at most. A full catalogue drops the oldest entries before it refuses a ban.
 
-**Room to grow.** An entry is an object, so it can gain a field, such as the date from which donors count their week. Readers accept more than 256. A version that is not offered yet needs its sizes too, so it belongs in a list of whole entries beside `models`.
+**Room to grow.** An entry is an object, so it can gain a field. Readers accept more than 256. A version that is not offered yet needs its sizes too, so it belongs in a list of whole entries beside `models`.
 
 **A wrong guess.** We first removed withdrawn versions from both sides before merging the lists of models. A side that had merely not heard of a withdrawal then seemed to have withdrawn the name, which would have dropped the other side's successor. The winner is now chosen first, and checked afterwards.

@@ -37,9 +37,9 @@ func newLeaveCommand(env *environment) *cobra.Command {
 		Long: `Leave stops the donor, lets other donors download the slices that would otherwise have too few copies, and
 then deletes each donated slice once the swarm's seed, the model's web server or a donor that the operator trusts
 has proved its own copy. It does that in every swarm that this machine has donated to. It keeps a slice that
-none of those proves, or that it cannot read, unless you add --force. For a week, that also goes for a version
-that the operator has withdrawn or replaced. If the donor is then started again without --disk, it finishes by
-itself once that is safe. The weights that your own chats have downloaded are not deleted.`,
+none of those proves, or that it cannot read, unless you add --force. That also goes for a version that the
+operator has withdrawn or replaced, and not discarded. If the donor is then started again without --disk, it
+finishes by itself once that is safe. The weights that your own chats have downloaded are not deleted.`,
 		Example: "  kestrel leave",
 		Args:    takes(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runLeave(cmd.Context(), env, o) },
@@ -205,7 +205,7 @@ func handOverAll(ctx context.Context, env *environment, deleteReplaced bool) (fi
 	}
 	if orphans > 0 && ctx.Err() == nil {
 		env.note("Kept %d slices whose model is unknown, because this donor has lost its manifest. No holder that the operator trusts has proved that it has them, "+
-			"so they may be the last copies. A donor deletes such slices once they have been kept for a week without a restart.", orphans)
+			"so they may be the last copies. `kestrel leave --force` deletes them.", orphans)
 	}
 	return firstErr
 }
@@ -246,10 +246,10 @@ func handOver(ctx context.Context, env *environment, invite catalog.Invite, term
 	}
 	withdrawn, replaced := leaver.Donor().RetiredKept()
 	if withdrawn > 0 {
-		env.note("Kept %d slices of a model that the operator has withdrawn, which may be its last copies. They are kept for a week, in case that was a mistake.", withdrawn)
+		env.note("Kept %d slices of a model that the operator has withdrawn, which may be its last copies. They are kept until the operator runs `kestrel discard`.", withdrawn)
 	}
 	if replaced > 0 {
-		env.note("Kept %d slices of a version that the operator has replaced, which may be its last copies. They are kept for a week, in case that was a mistake. "+
+		env.note("Kept %d slices of a version that the operator has replaced, which may be its last copies. They are kept until the operator runs `kestrel discard`. "+
 			"`kestrel leave --delete-replaced` deletes them, and still spares every other last copy.", replaced)
 	}
 	return leaver, err

@@ -10,7 +10,7 @@ func newWithdrawCommand(env *environment) *cobra.Command {
 		Use:   "withdraw MODEL",
 		Short: "Remove a model from your swarm",
 		Long: `Withdraw tells the swarm to stop serving a model. Its GGUF file is not deleted, and people who have chatted
-with it keep what they downloaded. Donors keep it for a week, so you can undo a mistake by publishing the file
+with it keep what they downloaded. Donors keep it too, so you can undo a mistake by publishing the file
 again. Where they need the room they keep only what nobody trusted still has, which "kestrel discard" gives up.
 
 If the model has both a released and a staged version, the released one is withdrawn, unless you give --staged.`,

@@ -8,14 +8,12 @@ import (
 	"io/fs"
 	"math"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
-	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -83,7 +81,6 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 		d := &Donor{Volunteer: v, lent: lendImports(v), ofOtherSwarm: ofOtherSwarm}
 		d.donor = donor.New(donor.Config{
 			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v, fetched, d.lent}, Log: n.log,
-			AgesFile:     filepath.Join(n.swarmDir, swarmdir.Ages),
 			Web:          v.exchange,
 			OfOtherSwarm: ofOtherSwarm,
 			Mirrors:      func(h manifest.Hash) bool { return cfg.Mirror.Has(n.metadata, h) },

@@ -1,6 +1,6 @@
 # Donors that are forced a second apart lose half of a retired version that would have fitted
 
-**Open.** Two fixes were built, and undone.
+**Inherent.** A donor cannot know who is forced next, so any order of deletion only chooses which slices bear the risk. Nothing goes but what an owner has forced out. Two fixes were built, and undone.
 
 **Found by** an outside test of donors that shrink together.
 
@@ -28,6 +28,4 @@ Both scripts then held in eight runs of eight, although 17 slices were still los
 
 The last row is this bug with the versions exchanged. A donor cannot know who is forced next, so its order of deletion only chooses which version bears the risk.
 
-**What to try.** Have a forced donor hand its last copies on before it deletes them, since other donors then have spare ones to evict.
-
-**Test.** The script of this name and `repairs-make-forced-donors-lose-a-retired-version`, which are expected to fail. `force-takes-current-copies-before-spare-retired-ones` and the three scripts above guard the other side.
+**Test.** None. Commit 56a64e4b has the script of this name, and `repairs-make-forced-donors-lose-a-retired-version`. `force-takes-current-copies-before-spare-retired-ones` and the three scripts above guard the present order.

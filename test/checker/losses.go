@@ -155,11 +155,11 @@ func (m *machine) hasOnlyUnprovableCopies() bool {
 }
 
 // hasOnlyLastRetiredCopies reports whether each slice on a leaver's disk is of the side model, is on no honest donor
-// that stays, and is among those that `leave` said it was keeping for a week.
+// that stays, and is among those that `leave` said it was keeping until a discard.
 func (m *machine) hasOnlyLastRetiredCopies(said string) bool {
 	s := m.swarm
 	retired := 0
-	for _, match := range regexp.MustCompile(`Kept (\d+) slices .* kept for a week`).FindAllStringSubmatch(said, -1) {
+	for _, match := range regexp.MustCompile(`Kept (\d+) slices .* kept until the operator runs`).FindAllStringSubmatch(said, -1) {
 		n, _ := strconv.Atoi(match[1])
 		retired += n
 	}

@@ -3,34 +3,26 @@ package publish
 import (
 	"os"
 	"slices"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// The folder keeps the records of its latest keptRetired retired versions, and of any other for as long as donors keep it. A seed
-// proves those to donors that need their room, and uploads the replaced ones.
-const (
-	keptRetired    = 32
-	keptRetiredFor = 7 * 24 * time.Hour
-)
+// keptRetired is how many retired versions the folder keeps the records of after a discard. Until one, it keeps those of all that the
+// catalogue names, since donors may have deleted every copy on the seed's proof. A seed proves those versions to donors that need
+// their room, and uploads the replaced ones.
+const keptRetired = 32
 
-// forgetRecords deletes the records of the versions that was names, and for which now has no more use. The time of modification of a
-// retired version's paths is when it was retired. Errors are ignored, because a file that stays only wastes space.
+// forgetRecords deletes the records of the versions that was names, and for which now has no more use. Errors are ignored, because a
+// file that stays only wastes space.
 func (f *Folder) forgetRecords(was, now catalog.Catalog) {
 	announced := f.announced() // The swarm goes on listing a version while its replacement waits.
 	retired := retiredVersions(now)
-	needed := slices.Concat(manifestsOf(now.All()), announced, retired[:min(len(retired), keptRetired)])
-	for _, h := range without(manifestsOf(was.All()), manifestsOf(now.All())...) {
-		_ = os.Chtimes(f.modelPath(h, filesSuffix), time.Time{}, time.Now())
+	if now.DiscardsRetired() {
+		retired = retired[:min(len(retired), keptRetired)]
 	}
+	needed := slices.Concat(manifestsOf(now.All()), announced, retired)
 	for _, h := range without(append(manifestsOf(was.All()), retiredVersions(was)...), needed...) {
-		paths, err := os.Stat(f.modelPath(h, filesSuffix))
-		inItsWeek := err == nil && slices.Contains(retired, h) && time.Since(paths.ModTime()) < keptRetiredFor
-		if inItsWeek {
-			continue
-		}
 		for _, suffix := range []string{manifestSuffix, chunksSuffix, filesSuffix} {
 			_ = os.Remove(f.modelPath(h, suffix))
 		}

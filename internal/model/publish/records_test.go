@@ -16,13 +16,14 @@ func TestTheFolderKeepsTheRecordsOfItsLatestRetiredVersions(t *testing.T) {
 	for i := range uint64(keptRetired + 2) {
 		versions = append(versions, publishTiny(t, f, "m", i+1))
 	}
-	if kept := f.RetiredSources(must(f.Catalog())); len(kept) != keptRetired+1 {
-		t.Errorf("within their week, the folder knows the files of %d retired versions", len(kept))
-	}
 	for _, h := range versions {
-		check(t, os.Chtimes(f.modelPath(h, filesSuffix), time.Time{}, time.Now().Add(-2*keptRetiredFor)))
+		check(t, os.Chtimes(f.modelPath(h, filesSuffix), time.Time{}, time.Now().Add(-1000*24*time.Hour)))
 	}
 	check(t, f.TrustEveryone(true))
+	if kept := f.RetiredSources(must(f.Catalog())); len(kept) != keptRetired+1 {
+		t.Errorf("before any discard, the folder knows the files of %d retired versions", len(kept))
+	}
+	check(t, f.DiscardRetired())
 	kept := backUp(t, f).RetiredSources(must(f.Catalog()))
 	if len(kept) != keptRetired || kept[0].Manifest.Hash() != versions[keptRetired] {
 		t.Errorf("a backup knows the files of %d retired versions", len(kept))

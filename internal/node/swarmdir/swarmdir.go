@@ -6,7 +6,6 @@
 //	swarms/KEY/library/     the catalogue and the manifests
 //	swarms/KEY/peers.json   the peers to try when no tracker answers
 //	swarms/KEY/voucher      a tracker's signed statement that the donor has passed probation
-//	swarms/KEY/ages.json    how long a donor has kept each retired model
 //	swarms/KEY/idle.json    what is being fetched in the background
 //	swarms/KEY/replies/     fingerprints of replies, by which a conversation keeps its version of a model
 //	swarms/KEY/unrecorded/  the versions that have given replies in private, which leave no fingerprints
@@ -37,8 +36,10 @@ const (
 	Peers   = "peers.json"
 	Voucher = "voucher"
 	Idle    = "idle.json"
-	Ages    = "ages.json"
 	Replies = "replies"
+
+	// formerAges is a file that a donor's folder may still have. Nothing reads it.
+	formerAges = "ages.json"
 
 	Unrecorded = "unrecorded"
 	// Continuity is the folder by which a chatter notices that its swarm's folder has been restored from a backup.
@@ -49,7 +50,7 @@ const swarmsDir = "swarms"
 
 // OwnsName reports whether a file or folder with this name, in a node's folder, holds what the node knows of its swarms.
 func OwnsName(name string) bool {
-	return slices.Contains([]string{swarmsDir, Library, Peers, Voucher, Idle, Ages}, name)
+	return slices.Contains([]string{swarmsDir, Library, Peers, Voucher, Idle, formerAges}, name)
 }
 
 // Claim returns a swarm's folder. It first moves any files that an earlier version of Kestrel left in nodeDir itself.

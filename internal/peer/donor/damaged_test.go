@@ -3,7 +3,6 @@ package donor_test
 import (
 	"os"
 	"testing"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
@@ -70,7 +69,7 @@ func TestADiscardFreesARetiredVersionsDamagedFiles(t *testing.T) {
 	withdraw(t, s, d, "m")
 	quarantine(t, d.Store, m.Slice(3))
 	sweep := func() (damaged int) {
-		s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now()) })
+		s.Await("it has swept", func() bool { return donor.Sweep(d.Donor) })
 		return len(d.Store.Quarantine.List())
 	}
 	if sweep() == 0 {
@@ -90,7 +89,7 @@ func TestALeaverAccountsForTheDamagedFilesThatItKeeps(t *testing.T) {
 	withdraw(t, s, d, "m")
 	quarantine(t, d.Store, m.Slice(3))
 	d.Donor.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
-	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now()) })
+	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor) })
 	if withdrawn, _ := d.Donor.RetiredKept(); withdrawn != m.Len() {
 		t.Errorf("it keeps %d files, and calls %d withdrawn", m.Len(), withdrawn)
 	}

@@ -45,8 +45,6 @@ type Config struct {
 	OfOtherSwarm func(manifest.Hash) bool
 	// Mirrors, if it is set, reports whether the owner has chosen to keep a slice, so that no tracker may have it evicted.
 	Mirrors func(manifest.Hash) bool
-	// AgesFile is where the donor saves how long it has kept each retired model. If it is empty, the time starts afresh at each start.
-	AgesFile string
 	// CheckDrive, if it is set, returns an error while the drive that should hold the slices is away.
 	CheckDrive func() error
 	// CheckOwner, if it is set, returns an error while the folder of slices is another donor's. It is called before each deletion.
@@ -60,7 +58,6 @@ type Donor struct {
 	cfg      Config
 	started  time.Time
 	verifier *verifier
-	ages     *ages
 	// released is signalled when the tracker says that a leaving donor's slices are safe elsewhere.
 	released chan struct{}
 	// leaders is for the evictions that the tracker which the donor follows has ordered.
@@ -84,10 +81,6 @@ type Donor struct {
 	// the last one under which the donor also knew every listed slice.
 	markedVersion, sweptVersion atomic.Uint64
 	missing                     atomic.Pointer[missingSince]
-	// orphansSince holds when a sweep first found each orphan. The map is replaced, and never changed.
-	orphansSince atomic.Pointer[map[manifest.Hash]time.Time]
-	// notingOrphans keeps a sweep that began before a manifest was lost from replacing the map of a later one.
-	notingOrphans sync.Mutex
 	// belowHeadroom means that the donor is deleting slices until the disk has its headroom free again.
 	belowHeadroom atomic.Bool
 	// mirror is nil unless the donor has one. The room that it still needs is not offered to the trackers.
@@ -124,7 +117,6 @@ func New(cfg Config) *Donor {
 		cfg:      cfg,
 		started:  time.Now(),
 		verifier: newVerifier(cfg.Store, cfg.Log),
-		ages:     loadAges(cfg.AgesFile),
 		released: make(chan struct{}, 1),
 		busy:     make(map[manifest.Ref]bool),
 		fetching: make(map[manifest.Ref]manifest.Slice),

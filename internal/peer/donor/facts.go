@@ -28,7 +28,7 @@ func (d *Donor) noteMissing(version uint64) {
 // situation returns what the donor knows now of its swarm and of its owner's wishes.
 func (d *Donor) situation() *retain.Donor {
 	meta := d.cfg.Metadata
-	f := &retain.Donor{Catalog: meta.Catalog(), Now: time.Now(), Self: d.cfg.Host.Self().ID}
+	f := &retain.Donor{Catalog: meta.Catalog(), Self: d.cfg.Host.Self().ID}
 	f.Ticket = f.Catalog.Credential(f.Self, meta.Ticket())
 	f.HasManifests = len(meta.Missing()) == 0
 	f.Current = d.cfg.Trackers.Current()
@@ -44,7 +44,7 @@ func (d *Donor) situation() *retain.Donor {
 	return f
 }
 
-// about returns what the donor knows of a slice, except for how long it has been unlisted, which only a sweep can tell.
+// about returns what the donor knows of a slice.
 func (d *Donor) about(hash manifest.Hash) retain.Slice {
 	meta := d.cfg.Metadata
 	s := retain.Slice{

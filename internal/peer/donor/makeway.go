@@ -18,8 +18,8 @@ import (
 )
 
 // A donor offers the room of a withdrawn or replaced model to its tracker, but deletes one of those slices only on an anchor's
-// proof (package retain), whether for an order or for its owner's limits. So no tracker, however wrong, can have the last copy deleted
-// within its week. The operator can, by signing a catalogue that discards the retired models, and the owner can force it.
+// proof (package retain), whether for an order or for its owner's limits. So no tracker, however wrong, can have the last copy deleted.
+// The operator can, by signing a catalogue that discards the retired models, and the owner can force it.
 //
 // A seed or a web origin proves such a slice, but the operator may delete that old file at any time. So the
 // donor first goes through its obsolete slices for those that another donor keeps, and only then through the rest, as far as room is

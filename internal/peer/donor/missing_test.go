@@ -2,7 +2,6 @@ package donor_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/store/storetest"
@@ -22,7 +21,7 @@ func listUnserved(t *testing.T, s *trackertest.Swarm, d *trackertest.Node, name 
 		must(t, err)
 	}
 	s.Await("the tracker has that catalogue", d.TrackerClient.Current)
-	donor.Sweep(d.Donor, time.Now())
+	donor.Sweep(d.Donor)
 }
 
 func TestSpareRetiredCopiesMakeWayBesideAModelWhoseManifestNobodyHas(t *testing.T) {
@@ -58,6 +57,6 @@ func TestAnEarlierVersionOfAModelWhoseManifestIsMissingDoesNotMakeWay(t *testing
 		if held := len(kept(d, old)); held != old.Len() {
 			t.Errorf("it holds %d of %d slices that the listed version may share (swept again: %v)", held, old.Len(), swept)
 		}
-		donor.Sweep(d.Donor, time.Now())
+		donor.Sweep(d.Donor)
 	}
 }

@@ -32,7 +32,7 @@ func (d *Donor) followCatalog(ctx context.Context) {
 	for {
 		changed := d.cfg.Metadata.Changed()
 		pause := sweepEvery
-		if !d.sweep(time.Now()) {
+		if !d.sweep() {
 			pause = sweepRetry
 		}
 		select {
@@ -46,20 +46,15 @@ func (d *Donor) followCatalog(ctx context.Context) {
 	}
 }
 
-// sweep offers the room of the slices that belong to no listed model, and deletes those that have expired. It returns false if it
-// cannot tell yet which slices those are.
-func (d *Donor) sweep(at time.Time) (done bool) {
+// sweep offers the room of the slices that belong to no listed model, and deletes those that retain.Expire lets go. It returns
+// false if it cannot tell yet which slices those are.
+func (d *Donor) sweep() (done bool) {
 	changed := d.cfg.Metadata.Changed()
 	now := d.situation()
-	now.Now = at
 	version := now.Catalog.Version
 	d.noteMissing(version)
-	retiredAt := d.ages.update(d.cfg.Metadata.Retired(), version)
-	stored := d.cfg.Store.ListWithQuarantined()
-	d.noteOrphans(stored)
-	for _, hash := range stored {
+	for _, hash := range d.cfg.Store.ListWithQuarantined() {
 		slice := d.about(hash)
-		slice.UnlistedSince = d.unlistedSince(hash, retiredAt)
 		select {
 		case <-changed: // The models changed during the sweep, so some manifest may have been missing.
 			return false
@@ -81,18 +76,20 @@ func (d *Donor) sweep(at time.Time) (done bool) {
 	}
 	if now.Certain() {
 		d.sweptVersion.Store(version)
-		d.forgetExpired(at, retiredAt)
+		d.forgetDiscarded(now)
 	}
 	return now.Certain()
 }
 
-// forgetExpired deletes the manifest of each retired version whose week is over, and of which the donor has no slice. Within the
-// week it keeps them all, since the slices may be on a drive that is away, and nobody would serve the manifest again.
-func (d *Donor) forgetExpired(now time.Time, retiredAt map[manifest.Hash]time.Time) {
+// forgetDiscarded deletes the manifest of each discarded version of which the donor has no slice. It keeps any other, since the
+// slices may be on a drive whose absence it has not noticed, and nobody would serve the manifest again.
+func (d *Donor) forgetDiscarded(now *retain.Donor) {
+	if !now.Discards() || d.driveAway.Load() {
+		return
+	}
+	stored := d.cfg.Store.ListWithQuarantined()
 	for _, r := range d.cfg.Metadata.Retired() {
-		since, known := retiredAt[r.Hash()]
-		expired := known && now.Sub(since) >= retain.KeepObsolete
-		if expired && !slices.ContainsFunc(d.cfg.Store.ListWithQuarantined(), r.Contains) {
+		if !slices.ContainsFunc(stored, r.Contains) {
 			d.cfg.Metadata.Forget(r.ID())
 		}
 	}
@@ -101,17 +98,6 @@ func (d *Donor) forgetExpired(now time.Time, retiredAt map[manifest.Hash]time.Ti
 // unsweptBytes returns the size of the slices that belong to no listed model, and that no sweep has marked as obsolete yet.
 func (d *Donor) unsweptBytes() int64 {
 	return d.cfg.Store.Room.WholeBytes(func(h manifest.Hash) bool { return len(d.cfg.Metadata.Refs(h)) == 0 && !d.ofOtherSwarm(h) })
-}
-
-// unlistedSince returns when the last model that had a slice was retired. If that model's manifest has been lost, it returns when this donor
-// first found the slice without one.
-func (d *Donor) unlistedSince(hash manifest.Hash, retiredAt map[manifest.Hash]time.Time) time.Time {
-	for _, r := range d.cfg.Metadata.Retired() {
-		if r.Contains(hash) {
-			return retiredAt[r.Hash()]
-		}
-	}
-	return (*d.orphansSince.Load())[hash]
 }
 
 // warnOfOtherSwarms tells the owner if slices that were donated to another swarm take up some of the disk.

@@ -1,16 +1,15 @@
 package donor_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/store"
-	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 )
@@ -49,7 +48,7 @@ func TestPublishingAWithdrawnModelAgainMovesNoBytes(t *testing.T) {
 	}
 }
 
-func TestObsoleteSlicesGoWhenRoomIsNeededOrTheirDaysAreUp(t *testing.T) {
+func TestObsoleteSlicesGoWhenRoomIsNeeded(t *testing.T) {
 	t.Parallel()
 	const room = 15
 	s := trackertest.New(t, 1)
@@ -65,18 +64,13 @@ func TestObsoleteSlicesGoWhenRoomIsNeededOrTheirDaysAreUp(t *testing.T) {
 	})
 	s.AwaitRest(s.Trackers[0], 1, 1)
 
-	for _, c := range []struct {
-		after time.Duration
-		want  int
-	}{{retain.KeepObsolete - time.Hour, room}, {retain.KeepObsolete, fresh.Len()}} {
-		s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now().Add(c.after)) })
-		if held := len(d.Store.List()); held != c.want {
-			t.Errorf("after %v it holds %d slices, want %d", c.after, held, c.want)
-		}
+	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor) })
+	if held := len(d.Store.List()); held != room {
+		t.Errorf("it holds %d slices, and has room for %d", held, room)
 	}
 }
 
-func TestWhatWasDonatedToAnotherSwarmIsNotDeletedForItsAge(t *testing.T) {
+func TestWhatWasDonatedToAnotherSwarmIsNotDiscarded(t *testing.T) {
 	t.Parallel()
 	s := trackertest.New(t, 1)
 	d := s.Donors(1, 50)[0]
@@ -89,7 +83,10 @@ func TestWhatWasDonatedToAnotherSwarmIsNotDeletedForItsAge(t *testing.T) {
 		Host: d.Host, Trackers: d.TrackerClient, Metadata: d.Metadata, Store: d.Store,
 		OfOtherSwarm: func(h manifest.Hash) bool { return h == shared },
 	})
-	s.Await("it has swept", func() bool { return donor.Sweep(sweeper, time.Now().Add(2*retain.KeepObsolete)) })
+	must(t, s.Folder.DiscardRetired())
+	s.Await("it has heard", func() bool { return d.Metadata.Catalog().DiscardsRetired() })
+	sweeper.Vacate(donor.Terms{StillNeeded: func(h manifest.Hash) bool { return h == shared }})
+	s.Await("it has swept", func() bool { return donor.Sweep(sweeper) })
 	if held := d.Store.List(); len(held) != 1 || held[0] != shared {
 		t.Errorf("it holds %v, want only %v", held, shared)
 	}
@@ -111,33 +108,35 @@ func TestWhatWasDonatedToAnotherSwarmIsNotDeletedForRoom(t *testing.T) {
 	moved := donor.New(donor.Config{
 		Host: other.Host, Trackers: other.TrackerClient, Metadata: other.Metadata, Store: slices, OfOtherSwarm: old.Contains,
 	})
-	s.Await("it has swept", func() bool { return donor.Sweep(moved, time.Now()) })
+	s.Await("it has swept", func() bool { return donor.Sweep(moved) })
 	donor.TrimObsolete(moved, t.Context())
 	if held := len(slices.List()); held != old.Len() {
 		t.Errorf("it holds %d of the other swarm's %d slices", held, old.Len())
 	}
 }
 
-func TestAWrongClockDoesNotSkipARetiredModelsWeek(t *testing.T) {
+// sweepInACentury runs a sweep on a clock that is far ahead.
+func sweepInACentury(t *testing.T, d *trackertest.Node) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(100 * 365 * 24 * time.Hour)
+		if !donor.Sweep(d.Donor) {
+			t.Error("the donor could not tell which slices are retired")
+		}
+	})
+}
+
+func TestAgeDeletesNoRetiredVersion(t *testing.T) {
 	t.Parallel()
 	s := trackertest.New(t, 1)
 	d := s.Donors(1, 50)[0]
 	old := s.Publish("old", 5)
 	s.AwaitRest(s.Trackers[0], 1, 1)
 	withdraw(t, s, d, "old")
-
-	// The last run's clock said 1970.
-	for _, c := range []struct {
-		age  time.Duration
-		want int
-	}{{time.Hour, old.Len()}, {retain.KeepObsolete - time.Hour, 0}} {
-		path := filepath.Join(t.TempDir(), "ages.json")
-		must(t, os.WriteFile(path, fmt.Appendf(nil, `{"at": "1970-01-01T00:00:00Z", "ages_ns": {"%v": %d}}`, old.Hash(), c.age), 0o600))
-		restarted := donor.New(donor.Config{Host: d.Host, Trackers: d.TrackerClient, Metadata: d.Metadata, Store: d.Store, AgesFile: path})
-		s.Await("it has swept", func() bool { return donor.Sweep(restarted, time.Now()) })
-		if held := len(d.Store.List()); held != c.want {
-			t.Errorf("having kept the model for %v, it holds %d slices, want %d", c.age, held, c.want)
-		}
+	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor) })
+	sweepInACentury(t, d)
+	if held := len(d.Store.List()); held != old.Len() {
+		t.Errorf("it holds %d of the version's %d slices", held, old.Len())
 	}
 }
 
@@ -149,7 +148,7 @@ func TestADonorThatIsOutOfTouchDeletesNoRetiredModelForItsCap(t *testing.T) {
 	s.AwaitRest(s.Trackers[0], 1, 1)
 	withdraw(t, s, d, "old")
 	must(t, s.Folder.DiscardRetired())
-	s.Await("it may delete the last copies", func() bool { return d.Metadata.Catalog().DiscardsRetired() && donor.Sweep(d.Donor, time.Now()) })
+	s.Await("it may delete the last copies", func() bool { return d.Metadata.Catalog().DiscardsRetired() && donor.Sweep(d.Donor) })
 	d.Host.SetPaused(true)
 	s.Await("it has no tracker", func() bool { return !d.TrackerClient.Led() })
 	d.Store.Room.SetLimits(1, 0)
@@ -160,35 +159,6 @@ func TestADonorThatIsOutOfTouchDeletesNoRetiredModelForItsCap(t *testing.T) {
 	d.Host.SetPaused(false)
 	d.TrackerClient.Reconnect()
 	s.Await("it is within its cap", func() bool { return len(d.Store.List()) == 0 })
-}
-
-func TestAModelsWeekBeginsAgainIfItMayHaveBeenListedMeanwhile(t *testing.T) {
-	t.Parallel()
-	s := trackertest.New(t, 1)
-	d := s.Donors(1, 50)[0]
-	old := s.Publish("old", 5)
-	s.AwaitRest(s.Trackers[0], 1, 1)
-	withdraw(t, s, d, "old")
-	path := filepath.Join(t.TempDir(), "ages.json")
-	run := func(after time.Duration) {
-		restarted := donor.New(donor.Config{Host: d.Host, Trackers: d.TrackerClient, Metadata: d.Metadata, Store: d.Store, AgesFile: path})
-		s.Await("it has swept", func() bool { return donor.Sweep(restarted, time.Now().Add(after)) })
-	}
-	const saved = `{"at": "1970-01-01T00:00:00Z", "version": %d, "ages_ns": {"%v": %d}}`
-	must(t, os.WriteFile(path, fmt.Appendf(nil, saved, d.Metadata.Catalog().Version, old.Hash(), retain.KeepObsolete), 0o600))
-
-	s.Publish("old", 5)
-	s.Await("it is listed again", func() bool { return len(d.Metadata.Retired()) == 0 })
-	must(t, s.Folder.Withdraw("old"))
-	s.Await("it is withdrawn again", func() bool { return len(d.Metadata.Retired()) == 1 })
-	run(0)
-	if held := len(d.Store.List()); held != old.Len() {
-		t.Errorf("it holds %d of the %d slices of a model that has just been withdrawn", held, old.Len())
-	}
-	run(retain.KeepObsolete)
-	if held := len(d.Store.List()); held > 0 {
-		t.Errorf("it holds %d slices after the second week", held)
-	}
 }
 
 // The tracker remembers only the donors that were connected at the withdrawal, and one of those has lost its copies since.
@@ -215,30 +185,34 @@ func TestOneRoundOfLeavingFindsAnyHolderOfAWithdrawnModel(t *testing.T) {
 	s.AwaitRest(s.Trackers[0], 3, 0)
 
 	leaver.Donor.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
-	s.Await("it has swept", func() bool { return donor.Sweep(leaver.Donor, time.Now()) })
+	s.Await("it has swept", func() bool { return donor.Sweep(leaver.Donor) })
 	donor.Shed(t.Context(), leaver.Donor)
 	if left := leaver.Donor.SlicesToVacate(); left > 0 {
 		t.Errorf("it keeps %d slices that another donor has", left)
 	}
 }
 
-func TestARetiredManifestIsForgottenOnlyAfterItsWeek(t *testing.T) {
+func TestARetiredManifestIsForgottenOnlyOnceItIsDiscardedAndHasNoSlices(t *testing.T) {
 	t.Parallel()
 	s := trackertest.New(t, 1)
 	d := s.Donors(1, 50)[0]
-	s.Publish("old", 5)
-	s.AwaitRest(s.Trackers[0], 1, 1)
-	withdraw(t, s, d, "old")
+	held, lost := s.Publish("held", 5), s.Publish("lost", 5)
+	s.Await("it holds both models", func() bool { return len(d.Store.List()) == held.Len()+lost.Len() })
+	must(t, s.Folder.Withdraw("held"))
+	withdraw(t, s, d, "lost")
 	for _, hash := range d.Store.List() {
-		storetest.Lose(d.Store, hash)
-	}
-	for _, c := range []struct {
-		after time.Duration
-		want  int
-	}{{retain.KeepObsolete - time.Hour, 1}, {retain.KeepObsolete, 0}} {
-		s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now().Add(c.after)) })
-		if got := len(d.Metadata.Retired()); got != c.want {
-			t.Errorf("after %v it has %d retired manifests, want %d", c.after, got, c.want)
+		if !held.Contains(hash) {
+			storetest.Lose(d.Store, hash)
 		}
+	}
+	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor) })
+	sweepInACentury(t, d)
+	if got := len(d.Metadata.Retired()); got != 2 {
+		t.Errorf("it has %d of 2 retired manifests", got)
+	}
+	must(t, s.Folder.DiscardRetired())
+	s.Await("it has heard", func() bool { return d.Metadata.Catalog().DiscardsRetired() && donor.Sweep(d.Donor) })
+	if left := d.Metadata.Retired(); len(left) != 1 || left[0].Hash() != held.Hash() {
+		t.Errorf("after the discard it has %d retired manifests, want only that of the slices that it holds", len(left))
 	}
 }

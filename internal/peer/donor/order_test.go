@@ -364,7 +364,7 @@ func TestADonorLetsGoOfARetiredFileThatItsOwnersCacheShares(t *testing.T) {
 	d := donor.New(donor.Config{Host: n.Host, Trackers: n.TrackerClient, Metadata: n.Metadata, Store: files})
 	files.Room.SetLimits(0, 1<<60)
 	s.Await("it has let go", func() bool {
-		donor.Sweep(d, time.Now())
+		donor.Sweep(d)
 		donor.TrimObsolete(d, t.Context())
 		return len(files.List()) == 0
 	})

@@ -1,9 +1,7 @@
 package donor
 
 import (
-	"cmp"
 	"context"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -18,23 +16,6 @@ func (d *Donor) keepManifestsSound(ctx context.Context) {
 			return
 		}
 	}
-}
-
-// noteOrphans starts the week of each stored slice that has newly turned out to be an orphan. It may just have come with a drive.
-func (d *Donor) noteOrphans(stored []manifest.Hash) {
-	d.notingOrphans.Lock()
-	defer d.notingOrphans.Unlock()
-	var before map[manifest.Hash]time.Time
-	if known := d.orphansSince.Load(); known != nil {
-		before = *known
-	}
-	since := make(map[manifest.Hash]time.Time)
-	for _, hash := range stored {
-		if !d.about(hash).Ours() {
-			since[hash] = cmp.Or(before[hash], time.Now())
-		}
-	}
-	d.orphansSince.Store(&since)
 }
 
 // findForWitness returns a slice that another donor has asked for by its hash. What was donated only to another swarm is no copy

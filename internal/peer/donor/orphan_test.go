@@ -7,11 +7,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
-	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 )
@@ -31,7 +29,7 @@ func twoWithAWithdrawnModel(t *testing.T) (s *trackertest.Swarm, old *manifest.M
 func vacateOnce(t *testing.T, s *trackertest.Swarm, d *trackertest.Node) {
 	t.Helper()
 	d.Donor.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
-	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now()) })
+	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor) })
 	donor.Shed(t.Context(), d.Donor)
 }
 
@@ -115,17 +113,13 @@ func TestADonorRewritesARetiredManifestsRottenFilesAtItsStart(t *testing.T) {
 	}
 }
 
-func TestAnOrphansWeekBeginsWhenItIsFound(t *testing.T) {
+func TestASweepKeepsOrphans(t *testing.T) {
 	t.Parallel()
 	s, old, d, _ := twoWithAWithdrawnModel(t)
-	lost := time.Now()
 	d.Metadata.Forget(old.ID())
-	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, lost.Add(retain.KeepObsolete-time.Nanosecond)) })
+	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor) })
+	sweepInACentury(t, d)
 	if held := len(d.Store.List()); held != old.Len() {
-		t.Errorf("it holds %d of %d slices before their week is over", held, old.Len())
-	}
-	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now().Add(retain.KeepObsolete)) })
-	if held := len(d.Store.List()); held > 0 {
-		t.Errorf("it holds %d slices after their week", held)
+		t.Errorf("it holds %d of %d slices", held, old.Len())
 	}
 }

@@ -53,7 +53,7 @@ const (
 	witnessesAtOnce  = 16
 )
 
-var errAwaitsAnchor = fmt.Errorf("%w; they will be deleted once one is, or a week after their model was withdrawn, "+
+var errAwaitsAnchor = fmt.Errorf("%w; they will be deleted once one is, or once the operator discards their version, "+
 	"or at once if you run `kestrel config disk SIZE --force`", ErrUnanchored)
 
 // ErrOtherSwarm tells an owner why no shedding can meet a disk cap.
@@ -167,7 +167,7 @@ func (d *Donor) keepWithinCap(ctx context.Context) {
 // beyond the owner's limits, except for last copies.
 func (d *Donor) trimObsolete(ctx context.Context) {
 	if d.vacating() {
-		d.sweep(time.Now())
+		d.sweep()
 		return
 	}
 	shortBytes := d.cfg.Store.Room.Space().ShortBytes

@@ -33,8 +33,8 @@ type vacancy struct {
 	retired atomic.Int64
 }
 
-// Vacate makes the donor delete each slice of the swarm's models that an anchor proves, and each of a retired version whose week
-// is over. It keeps those that another swarm has yet to be handed.
+// Vacate makes the donor delete each slice of the swarm's models that an anchor proves, and each of a version that the operator
+// has discarded. It keeps those that another swarm has yet to be handed.
 func (d *Donor) Vacate(terms Terms) { d.vacancy.Store(&vacancy{Terms: terms}) }
 
 func (d *Donor) vacating() bool { return d.vacancy.Load() != nil }
@@ -95,7 +95,6 @@ var ErrLastImport = errors.New("no other copy was found of part of a model file 
 // wanted. No file is deleted on the answer, so any donor's own word is enough.
 func (d *Donor) CheckImportsHandedOn(ctx context.Context) error {
 	now := d.situation()
-	retiredAt := d.ages.update(d.cfg.Metadata.Retired(), now.Catalog.Version)
 	imported := make(map[manifest.Hash]bool)
 	if d.cfg.Imports != nil {
 		for _, hash := range d.cfg.Imports() {
@@ -113,9 +112,6 @@ func (d *Donor) CheckImportsHandedOn(ctx context.Context) error {
 		// The question is whether a sound donated copy would have to stay.
 		slice.Imported = false
 		slice.Damaged = false
-		if slice.Retired() {
-			slice.UnlistedSince = d.unlistedSince(hash, retiredAt)
-		}
 		return now.Judge(slice, retain.Expire).Waived()
 	})
 	found := d.newSurvey()

@@ -2,15 +2,15 @@ package retain
 
 import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 
-// No donated slice is deleted without a fresh proof from an anchor, unless the owner or the operator has waived that, or its week is
-// over. An anchor is a holder that the operator answers for: a seed, a donor that the operator trusts, or the model's web origin. Any
+// No donated slice is deleted without a fresh proof from an anchor, unless the owner or the operator has waived that. Age waives
+// nothing. An anchor is a holder that the operator answers for: a seed, a donor that the operator trusts, or the model's web origin. Any
 // other donor may be a stranger who proves a slice and then throws it away, and no check can tell (journal/whom-to-trust.md).
 
 // A Purpose is why a donor would delete a slice.
 type Purpose int
 
 const (
-	// Expire is for a slice that nobody wants any more, although its room is not needed.
+	// Expire is for a slice that the owner or the operator has given up, although no order needs its room.
 	Expire Purpose = iota + 1
 	// MakeWay is for a slice of no listed model, whose room is needed for an order or for the owner's limits.
 	MakeWay
@@ -34,8 +34,8 @@ const (
 	KeepForOtherSwarm
 	KeepListed
 	KeepMirrored
-	// KeepForItsWeek means that the slice is not listed, and that KeepObsolete has yet to pass.
-	KeepForItsWeek
+	// KeepRetired means that the slice is not listed, and that nobody needs its room.
+	KeepRetired
 	// KeepAmongStrangers means that the operator trusts no donor, so an eviction's witnesses may all be the tracker's own.
 	KeepAmongStrangers
 
@@ -48,8 +48,6 @@ const (
 	OwnerForced
 	// OperatorDiscarded means that the operator has given up the retired versions.
 	OperatorDiscarded
-	// WeekOver means that the slice has belonged to no listed model for KeepObsolete.
-	WeekOver
 )
 
 // A Step is a judgement on one slice.
@@ -122,10 +120,8 @@ func (d *Donor) expiry(s Slice) Reason {
 		return OwnerForced
 	case cannotWait && d.Discards():
 		return OperatorDiscarded
-	case !s.UnlistedSince.IsZero() && d.Now.Sub(s.UnlistedSince) >= KeepObsolete:
-		return WeekOver
 	}
-	return KeepForItsWeek
+	return KeepRetired
 }
 
 // forcesOut reports whether DeleteReplaced covers a slice.
@@ -153,7 +149,7 @@ func (d *Donor) shedding(s Slice) Reason {
 	case s.Listed:
 		return OnAnchor
 	case !d.Leaving:
-		return KeepForItsWeek
+		return KeepRetired
 	case s.Orphan() && !d.KnowsOrphans(), d.forcesOut(s): // The latter expires as soon as the donor is certain.
 		return KeepUnknown
 	}
@@ -163,7 +159,7 @@ func (d *Donor) shedding(s Slice) Reason {
 func (d *Donor) eviction(s Slice) Reason {
 	switch {
 	case !s.Listed:
-		return KeepForItsWeek
+		return KeepRetired
 	case s.Mirrored:
 		return KeepMirrored
 	case s.Staged && d.Full: // No copies are promised before a release, so these yield to repair as a retired version's do.

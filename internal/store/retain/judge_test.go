@@ -45,7 +45,7 @@ func drawTrial(r *rand.Rand) trial {
 	oneIn := func(n int) bool { return r.IntN(n) == 0 }
 	c := trial{purpose: Purpose(r.IntN(int(Force) + 1)), wait: time.Duration(r.IntN(20)) * time.Second}
 	c.Donor = Donor{
-		Catalog: drawCatalog(r), Now: noon, Self: wire.PeerID{byte(r.IntN(10))}, Ticket: catalog.Key{byte(r.IntN(8))},
+		Catalog: drawCatalog(r), Self: wire.PeerID{byte(r.IntN(10))}, Ticket: catalog.Key{byte(r.IntN(8))},
 		HasManifests: !oneIn(4), GaveUpOnManifests: oneIn(2), Current: !oneIn(4), WasCertain: !oneIn(3), Corroborated: !oneIn(5),
 		Leaving: oneIn(3), DeleteReplaced: oneIn(3), Full: oneIn(2),
 	}
@@ -53,9 +53,6 @@ func drawTrial(r *rand.Rand) trial {
 		Hash: manifest.Hash{byte(r.IntN(200))}, Listed: oneIn(2), Staged: oneIn(6), Withdrawn: oneIn(3), Replaced: oneIn(3),
 		SuccessorUnknown: oneIn(8), OfOtherSwarm: oneIn(6), NeededElsewhere: oneIn(10), HandedOn: oneIn(12),
 		Imported: oneIn(12), Mirrored: oneIn(8), Damaged: oneIn(4),
-	}
-	if !oneIn(4) {
-		c.UnlistedSince = noon.Add(-time.Duration(r.IntN(14)) * 24 * time.Hour)
 	}
 	for range r.IntN(6) {
 		p := Proof{Hash: c.Hash, Witness: wire.PeerID{byte(r.IntN(10))}, Invite: catalog.Key{byte(r.IntN(8))}}
@@ -103,9 +100,8 @@ func (c trial) anchored() bool {
 
 func (c trial) givenUp() bool {
 	surelyUnlisted := !c.Listed && c.Current && c.HasManifests && c.Catalog.Version > 0
-	weekOver := !c.UnlistedSince.IsZero() && noon.Sub(c.UnlistedSince) >= 7*24*time.Hour
 	byOwner := c.Leaving && c.DeleteReplaced && c.Replaced && !c.Withdrawn
-	return surelyUnlisted && (weekOver || byOwner || c.Catalog.DiscardIn == c.Catalog.Version)
+	return surelyUnlisted && (byOwner || c.Catalog.DiscardIn == c.Catalog.Version)
 }
 
 func (c trial) hasQuorum() bool {
@@ -153,7 +149,7 @@ func TestNoPermitBreaksAPromise(t *testing.T) {
 			}
 		}
 	}
-	for reason := OnAnchor; reason <= WeekOver; reason++ {
+	for reason := OnAnchor; reason <= OperatorDiscarded; reason++ {
 		if permitted[reason] < 100 {
 			t.Errorf("only %d deletions were for reason %d", permitted[reason], reason)
 		}
@@ -166,9 +162,6 @@ func TestADonorThatKnowsLessDeletesNoMore(t *testing.T) {
 		c := drawTrial(r)
 		less := c
 		*[]*bool{&less.HasManifests, &less.GaveUpOnManifests, &less.Current, &less.WasCertain, &less.Corroborated}[r.IntN(5)] = false
-		if r.IntN(2) == 0 {
-			less.UnlistedSince = time.Time{}
-		}
 		if less.permit().Holds() && !c.permit().Holds() {
 			t.Fatalf("%+v may delete, and %+v may not", less, c)
 		}

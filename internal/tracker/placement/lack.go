@@ -142,7 +142,7 @@ func unplaceableBytes(x *index.Index, short []*index.Slice, roomBytes func(*inde
 }
 
 // LackFor estimates from a tracker's status how much disk would be lacking for the promised copies, with a new model. A model that it
-// replaces keeps one copy for a week. Slices that two models share are counted twice.
+// replaces keeps one copy. Slices that two models share are counted twice.
 func LackFor(status *wire.Status, modelBytes int64, replaces string) int64 {
 	roomBytes := roomBeside(status, wire.Floor, replaces)
 	anotherStays := slices.ContainsFunc(status.Models, func(m wire.ModelStatus) bool { return m.Name != replaces })

@@ -1,0 +1,23 @@
+# When a retired version's last copies may go
+
+**Decision.** Only the operator's `discard` or an owner's force gives up a last copy. No timer does, and no count stands in for one. This stands.
+
+**Problem.** Donors deleted a replaced or withdrawn version after a week, with no proof, [even with 99% of their room free](bugs/week-deletes-a-replaced-versions-last-copies.md).
+The week had bred bugs of its own: [a wrong clock](bugs/wrong-clock-skips-the-week.md), [a missed relisting](bugs/missed-relisting-shortens-the-week.md) and [a late drive](bugs/late-orphan-gets-no-week.md) each shortened it.
+
+| option | why, or why not |
+|---|---|
+| a longer week | the same loss, later |
+| after the week, delete on an anchor's proof | that is allowed at any time when the room is needed, so it gains nothing, and leaves the seed's file as the only copy |
+| after the week, delete with no proof, but only for room | a routine release would then destroy an old version that nobody had given up |
+| **no timer** | `ages.json`, the orphans' timers and one reason for deletion go. The operator must be told when to discard |
+
+**What else the week decided.**
+
+| what | now |
+|---|---|
+| a donor's manifest of a retired version | goes once the version is discarded and the donor has none of its slices |
+| the operator's records, by which the seed proves and uploads a retired version | stay while the catalogue names it. After a discard, only the last 32 stay |
+| slices whose manifest is lost | are kept as a withdrawn version's are. `leave` needs a proof of them, or `--force` |
+
+**A wrong guess.** We first let a donor forget a manifest once 16 later versions were retired. With weekly releases that count is an age, and the slices may be on a drive that is away.
