@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func newPublishCommand(env *environment) *cobra.Command {
@@ -125,7 +126,10 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 	}()
 	warned := false
 	var roomChecked sync.Once
-	return node.Publish(ctx, folder, where, publish.Options{
+	var before *wire.Status
+	var replaces string
+	was, _ := folder.Catalog() // Publishing reports a catalogue that cannot be read.
+	m, err := node.Publish(ctx, folder, where, publish.Options{
 		Name: p.name, ChunkBytes: int(p.chunk), Profiler: profiler, TrustHTTP: p.trustHTTP, Staged: p.staged,
 		Allow: download.Allow, Received: download.Receive,
 		Check: func(ctx context.Context, model gguf.Model) error {
@@ -140,10 +144,11 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 			return nil
 		},
 		Sized: func(name string, bytes int64) {
+			replaces = name
 			if p.staged { // It replaces only a staged version.
-				name = placement.StagedName(name)
+				replaces = placement.StagedName(name)
 			}
-			roomChecked.Do(func() { noteLackFor(ctx, env, bytes, name) })
+			roomChecked.Do(func() { before = noteLackFor(ctx, env, bytes, replaces) })
 		},
 		Progress: func(done, total int64) {
 			status.Show(fmt.Sprintf("hashing · %s of %s", units.Bytes(done), units.Bytes(total)))
@@ -157,6 +162,14 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 			env.note("Kestrel cannot check this download against a hash from the web server, so it reads the model a second time to compare.")
 		},
 	})
+	if _, known := was.Model(m.ID()); err == nil && before != nil && !known {
+		replaced, _ := was.Named(replaces)
+		if advice := publishAdvice(before, m, replaces, replaced, filelessVersions(env, was.Root)); advice != "" {
+			status.Clear()
+			env.note("%s", advice)
+		}
+	}
+	return m, err
 }
 
 // checkArchitecture returns an error if no engine of this program knows a model's architecture.

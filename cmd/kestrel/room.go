@@ -12,18 +12,18 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// noteLackFor warns if the donors have no room for the promised copies of a model that is about to be published. It says nothing
-// if the swarm is not running, or has no donors yet.
-func noteLackFor(ctx context.Context, env *environment, modelBytes int64, replaces string) {
+// noteLackFor warns if the donors have no room for the promised copies of a model that is about to be published. It returns the
+// swarm's status, or nil if the swarm is not running, or has no donors yet.
+func noteLackFor(ctx context.Context, env *environment, modelBytes int64, replaces string) *wire.Status {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	invite, err := env.dir.OwnInvite("")
 	if _, seeding := control.FindProcess(ctx, env.dir.Node(wire.Seed)); err != nil || !seeding {
-		return
+		return nil
 	}
 	status, err := env.dir.OwnStatus(ctx, env.dir.WithKnownTrackers(invite))
 	if err != nil || !status.Ready || status.DiskBytes == 0 {
-		return
+		return nil
 	}
 	if lackBytes := placement.LackFor(status, modelBytes, replaces); lackBytes > 0 {
 		env.note("%d copies of this model will not fit: the donors lack about %s. Press Ctrl-C to publish nothing.", wire.Floor, units.Bytes(lackBytes))
@@ -34,6 +34,7 @@ func noteLackFor(ctx context.Context, env *environment, modelBytes int64, replac
 	if lackBytes := placement.RestartLackFor(status, modelBytes, replaces); lackBytes > 0 {
 		env.note("%s", restartAdvice(lackBytes))
 	}
+	return status
 }
 
 func restartAdvice(lackBytes int64) string {

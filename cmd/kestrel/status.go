@@ -64,6 +64,9 @@ If a swarm is run from this data folder, status shows that one, unless you name 
 			view := statusView{status, status.Vouches(), askGifts(ctx, env, invite.Root, status)}
 			return env.report(view, func(w io.Writer) {
 				writeStatus(w, status)
+				if advice := statusAdvice(status, filelessVersions(env, invite.Root)); advice != "" {
+					fmt.Fprintln(w, advice)
+				}
 				writeGifts(w, view.Named)
 			})
 		},
@@ -121,10 +124,12 @@ func writeStatus(w io.Writer, s *wire.Status) {
 	writeVersions(w, s.Versions)
 	writeClaims(w, s.Claims)
 	fmt.Fprintf(w, "\nDonors give %s, of which %s is free.\n", units.Bytes(s.DiskBytes), units.Bytes(s.FreeBytes))
+	if s.RetiredBytes > 0 {
+		fmt.Fprintf(w, "Withdrawn and replaced versions fill %s of the free room.\n", units.Bytes(s.RetiredBytes))
+	}
 	if lack := s.Lack; lack.Bytes > 0 {
 		fmt.Fprintf(w, "For %d copies of everything, the swarm needs at least %s more: %s with %s each would be enough.\n",
 			wire.Floor, units.Bytes(lack.Bytes), english.Plural(lack.Donors, "more donor", ""), units.Bytes(lack.DonorBytes))
-		fmt.Fprintln(w, "If a model was withdrawn or replaced in the last week, `kestrel discard` frees the room of its last copies.")
 	}
 	if s.Newcomers > 0 {
 		fmt.Fprintf(w, "New donors, whose copies count once they have proved that they store them: %d.\n", s.Newcomers)

@@ -86,6 +86,7 @@ func (t *Tracker) status() wire.Status {
 		if (p.Counted() && !unheard[p]) || awaitsFirstModel {
 			status.DiskBytes += min(p.DiskBytes, maxBelievedBytes)
 			status.FreeBytes += min(p.FreeBytes, maxBelievedBytes)
+			status.RetiredBytes += min(p.ObsoleteBytes, p.FreeBytes, maxBelievedBytes)
 		}
 	}
 	for role, counts := range census {

@@ -26,8 +26,6 @@ func (c *codec) fail() {
 
 // ended reports whether a message that is being decoded has no more fields, as when it comes from an older peer. The
 // remaining fields then keep their zero values.
-//
-//nolint:unused // It has a caller only while some message has grown since OldestVersion.
 func (c *codec) ended() bool { return c.decoding && len(c.buf) == 0 }
 
 type integer interface {

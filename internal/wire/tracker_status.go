@@ -50,6 +50,8 @@ type Status struct {
 	Networks  int   `json:"networks"`
 	DiskBytes int64 `json:"disk_bytes"`
 	FreeBytes int64 `json:"free_bytes"`
+	// RetiredBytes is the part of FreeBytes that withdrawn and replaced versions fill. Donors free it only on a proof, or a discard.
+	RetiredBytes int64 `json:"retired_bytes"`
 	// Lack is the disk space that donors still need to add. It is zero until the tracker is Ready.
 	Lack Lack `json:"lack"`
 
@@ -226,6 +228,10 @@ func (m *Status) fields(c *codec) {
 	for i := range m.Staged {
 		number(c, &m.Staged[i].MinClaimed)
 	}
+	if c.ended() {
+		return
+	}
+	number(c, &m.RetiredBytes)
 }
 
 func (c *codec) modelStatus(m *ModelStatus) {

@@ -1,23 +1,16 @@
 package retain
 
 import (
-	"time"
-
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
-
-// KeepObsolete is how long a donor keeps the slices of a replaced or withdrawn model, unless their room is needed. Within that time
-// an operator can undo a mistake by publishing the model again.
-const KeepObsolete = 7 * 24 * time.Hour
 
 // Donor is what a donor knows of its swarm and of its owner's wishes.
 type Donor struct {
 	// Catalog must be read before every other fact. A permit holds only while it is the donor's catalogue, which then shows that
 	// all the facts belong together.
 	Catalog catalog.Catalog
-	Now     time.Time
 	Self    wire.PeerID
 	// Ticket is the key of the donor's named invite, if it has one.
 	Ticket catalog.Key
@@ -67,8 +60,6 @@ type Slice struct {
 	Withdrawn, Replaced bool
 	// SuccessorUnknown means that the donor lacks the manifest of such a successor, which may have the slice too.
 	SuccessorUnknown bool
-	// UnlistedSince is when the slice ceased to be listed, or zero if that is not known.
-	UnlistedSince time.Time
 
 	// OfOtherSwarm means that the slice was donated to another swarm, in which no witness can be asked.
 	OfOtherSwarm bool

@@ -175,7 +175,7 @@ func roomBeside(status *wire.Status, copies int, replaces string) int64 {
 	for _, m := range models {
 		switch replaced := m.Name == replaces; {
 		case replaced && status.KeepsSurplus:
-			roomBytes += int64(max(m.MinCopies-1, 0)) * m.Bytes
+			roomBytes += spareBytes(m)
 		case replaced:
 			roomBytes -= m.Bytes
 		case !status.KeepsSurplus:
