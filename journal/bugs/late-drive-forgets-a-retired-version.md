@@ -12,4 +12,4 @@
 
 **Cost.** Three small files for each retired version stay for a week.
 
-**Test.** `TestADonorThatStartsWithoutItsSlicesKeepsARetiredManifest` and `TestARetiredManifestIsForgottenOnlyAfterItsWeek`.
+**Test.** `TestADonorThatStartsWithoutItsSlicesKeepsARetiredManifest` and `TestARetiredManifestIsForgottenOnlyOnceItIsDiscardedAndHasNoSlices`.

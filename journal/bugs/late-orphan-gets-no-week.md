@@ -12,4 +12,4 @@
 
 **Cost.** The donor remembers a time for each.
 
-**Test.** `TestAnOrphansWeekBeginsWhenItIsFound`.
+**Test.** The week [has since been removed](../age-deletes-nothing.md): `TestAgeDeletesNoRetiredVersion`, `TestASweepKeepsOrphans`.

@@ -12,4 +12,4 @@
 
 **Cost.** A donor that often misses changes keeps retired models for longer, and `leave` keeps their last copies for as long. Their room still goes to any promised copy, and to the owner's limits.
 
-**Test.** `TestAModelsWeekBeginsAgainIfItMayHaveBeenListedMeanwhile`.
+**Test.** The week [has since been removed](../age-deletes-nothing.md): `TestAgeDeletesNoRetiredVersion`, `TestASweepKeepsOrphans`.

@@ -12,4 +12,4 @@
 
 **Cost.** A donor that is seldom running, or has just been upgraded, keeps a retired model for longer. Its room still goes to any promised copy.
 
-**Test.** `TestAWrongClockDoesNotSkipARetiredModelsWeek`.
+**Test.** The week [has since been removed](../age-deletes-nothing.md): `TestAgeDeletesNoRetiredVersion`, `TestASweepKeepsOrphans`.
