@@ -30,6 +30,10 @@ func benchFor(system, links string) (bench, error) {
 		return bench{run.Calibrate, member.Kestrel(false)}, nil
 	case [2]string{"seed-only", "calibrated"}:
 		return bench{run.Calibrate, member.Kestrel(true)}, nil
+	case [2]string{"kestrel", "virtual"}, [2]string{"packages", "virtual"}:
+		return bench{run.Virtualize, member.Kestrel(false)}, nil
+	case [2]string{"seed-only", "virtual"}:
+		return bench{run.Virtualize, member.Kestrel(true)}, nil
 	case [2]string{"kestrel", "kernel"}:
 		_, err := member.FindBinary()
 		return bench{connectByKernel, member.Binary}, err

@@ -19,8 +19,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
-	"github.com/kestrel-commons/kestrel/lab/liar"
-	"github.com/kestrel-commons/kestrel/lab/link"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 	"github.com/kestrel-commons/kestrel/lab/webserver"
 	"github.com/kestrel-commons/kestrel/lab/workload"
@@ -47,18 +45,18 @@ func Kestrel(seedOnly bool) System {
 			}
 			return k.Metadata().Catalog().Models
 		}
-		edge, err := k.openEdge(models)
+		cfg := node.Config{
+			DataDir: spec.DataDir, Invite: invite, Listen: spec.Listen, DiskBytes: spec.DiskBytes,
+			OperatorDir: spec.OperatorDir, NewSwarm: spec.NewSwarm, SeedOnly: seedOnly, Log: log,
+			WebEdge: webserver.NewTransport(func() *network.Host { <-started; return k.Host() }),
+		}
+		k.closeLink, err = connect(&cfg, spec, models)
 		if err != nil {
 			return nil, err
 		}
-		err = k.start(ctx, node.Config{
-			DataDir: spec.DataDir, Invite: invite, Listen: spec.Listen, DiskBytes: spec.DiskBytes,
-			OperatorDir: spec.OperatorDir, NewSwarm: spec.NewSwarm, SeedOnly: seedOnly,
-			Edge: edge, Rates: k.rates, Log: log,
-			WebEdge: webserver.NewTransport(func() *network.Host { <-started; return k.Host() }),
-		})
+		err = k.start(ctx, cfg)
 		if err != nil {
-			return nil, errors.Join(err, k.closeEdge())
+			return nil, errors.Join(err, k.closeLink())
 		}
 		if spec.WebDir != "" {
 			webserver.Serve(k.Host(), spec.WebDir)
@@ -84,9 +82,7 @@ type kestrel struct {
 	spec Spec
 	log  *slog.Logger
 
-	closeEdge func() error
-	// rates returns the rates of the modelled governor. It is nil on kernel links, where the real governor runs.
-	rates func() network.Rates
+	closeLink func() error
 
 	// pager, stopwatch and engine run a chatter's model. They are nil until its first turn.
 	model     *manifest.Manifest
@@ -135,25 +131,6 @@ func (k *kestrel) Stats() exchange.Stats {
 		return exchange.Stats{}
 	}
 	return k.peer.Stats()
-}
-
-// openEdge returns the node's emulated link, with its misbehaviour. On kernel links it has none.
-func (k *kestrel) openEdge(models func() []catalog.Model) (network.Edge, error) {
-	if k.spec.Links == "kernel" {
-		k.closeEdge = func() error { return nil }
-		return nil, nil
-	}
-	id, err := node.Identity(k.spec.DataDir)
-	if err != nil {
-		return nil, err
-	}
-	edge, err := link.Open(k.spec.LinksDir, k.spec.ID, id)
-	if err != nil {
-		return nil, err
-	}
-	k.closeEdge = edge.Close
-	k.rates = edge.Rates
-	return liar.Wrap(edge, k.spec.Misbehaviour, models), nil
 }
 
 // Join waits until the node has a tracker, and has learnt from it whether it can be dialled.
@@ -221,5 +198,5 @@ func (k *kestrel) load(ctx context.Context) (err error) {
 
 func (k *kestrel) Close() error {
 	k.log.Info("final figures", "self", k.Self().ID, "reach", k.Self().Reach, "stats", k.Stats())
-	return errors.Join(k.Member.Close(), k.closeEdge())
+	return errors.Join(k.Member.Close(), k.closeLink())
 }

@@ -6,8 +6,18 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/lab/scenario"
+	"github.com/kestrel-commons/kestrel/lab/virtual"
 	"github.com/kestrel-commons/kestrel/lab/workload"
 )
+
+// These are the values of Spec.Links for the links that carry packets.
+const (
+	KernelLinks  = "kernel"
+	VirtualLinks = "virtual"
+)
+
+// CarriesPackets reports whether links of a kind carry encrypted packets, under the real governor.
+func CarriesPackets(links string) bool { return links == KernelLinks || links == VirtualLinks }
 
 // Spec is all that a node's process is told.
 type Spec struct {
@@ -34,6 +44,9 @@ type Spec struct {
 	Debug   bool
 	// ProfilePrefix begins the paths of the CPU and heap profiles to write. If it is empty, none are written.
 	ProfilePrefix string
+
+	// stack is the node's sockets on virtual links, and is nil on others. Main sets it.
+	stack *virtual.Stack
 
 	// Models lists the scenario's models, for a system under test that has no catalogue of its own.
 	Models []Model

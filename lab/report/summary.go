@@ -60,11 +60,14 @@ func (r *Report) remarks() []string {
 	if r.Slow > 1 {
 		lines = append(lines, fmt.Sprintf("a second of this run lasted %d, so processors and disks seemed that many times faster; CPU times are the machine's own", r.Slow))
 	}
-	if r.Links == "kernel" {
+	if r.Links == "virtual" {
+		lines = append(lines, "this run was in virtual time, so processors and disks took none; CPU times are the machine's own, with the links' work")
+	}
+	if r.Links == "kernel" || r.Links == "virtual" {
 		lines = append(lines, fmt.Sprintf("delay added to a volunteer's link in use: p50 %.1f ms, p95 %.1f ms; %.2f%% of packets met a full queue",
 			r.AddedDelayMs.P50, r.AddedDelayMs.P95, 100*r.OverflowShare))
-		lines = append(lines, "on kernel links the figures of bytes are estimates, and the relay share a high one: see docs/contributing/links.md")
-		if r.System == "kestrel" {
+		lines = append(lines, "on "+r.Links+" links the figures of bytes are estimates, and the relay share a high one: see docs/contributing/links.md")
+		if r.Links == "kernel" && r.System == "kestrel" {
 			lines = append(lines, "slice waits and lone misses are hidden inside the program, and show as 0; --system packages measures them")
 		}
 	}

@@ -14,18 +14,21 @@ func (s *swarm) sweep(ctx context.Context) {
 	for {
 		began := time.Now()
 		s.census.Sweep()
-		// Looking must not take much of the machine, though it may take more while a repair is timed.
-		took := time.Since(began)
-		rest := max(250*time.Millisecond, 7*took)
-		if s.census.Repairing() {
-			rest = max(100*time.Millisecond, 2*took)
-		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(rest):
+		case <-time.After(s.sweepRest(time.Since(began))):
 		}
 	}
+}
+
+// sweepRest returns the wait after a sweep that took some time. Looking must not take much of the machine, though it may take
+// more while a repair is timed.
+func (s *swarm) sweepRest(took time.Duration) time.Duration {
+	if s.census.Repairing() {
+		return max(100*time.Millisecond, 2*took)
+	}
+	return max(250*time.Millisecond, 7*took)
 }
 
 // recount tells the census whether the host's copies count now.

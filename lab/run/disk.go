@@ -12,9 +12,11 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/lab/virtual"
 )
 
 // diskWorkers is how many nodes' folders are copied or removed at once.
@@ -63,7 +65,14 @@ func copyFile(to, from string) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(target, source)
+	// The hole with which a slice's file begins on virtual links is not filled in.
+	hole, err := source.Seek(0, unix.SEEK_DATA)
+	if errors.Is(err, unix.ENXIO) { // The file has no data.
+		return target.Close()
+	}
+	if err == nil {
+		_, err = io.Copy(io.NewOffsetWriter(target, hole), source)
+	}
 	return errors.Join(err, target.Close())
 }
 
@@ -109,11 +118,15 @@ func unlessGone(err error) error {
 }
 
 // stored says where the store in dir keeps each finished slice.
-func stored(dir string) (places []place, err error) {
+func stored(dir string, isVirtual bool) (places []place, err error) {
 	files, err := store.Survey(dir)
 	for _, f := range files {
 		if f.Final {
-			places = append(places, place{f.Path, 0, int64(f.Slice.Bytes)})
+			p := place{f.Path, 0, int64(f.Slice.Bytes)}
+			if isVirtual {
+				p.offset, p.length = virtual.States(f.Slice)
+			}
+			places = append(places, p)
 		}
 	}
 	return places, err

@@ -7,12 +7,13 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/lab/member"
 	"github.com/kestrel-commons/kestrel/lab/workload"
 )
 
 // opaqueLinks reports whether the links see only encrypted packets, and so
 // cannot tell which slices they carry.
-func (s *swarm) opaqueLinks() bool { return s.Links == "kernel" }
+func (s *swarm) opaqueLinks() bool { return member.CarriesPackets(s.Links) }
 
 // estimateFromDisks fills in the figures that opaque links could not count.
 //

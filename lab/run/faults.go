@@ -5,7 +5,6 @@ package run
 import (
 	"errors"
 	"fmt"
-	"syscall"
 
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/report"
@@ -95,8 +94,7 @@ func (s *swarm) pause(victims []*host) (resume func()) {
 		paused[h] = h.process
 		h.outages = append(h.outages, outage{s.clock.nowS(), plan.Never})
 		h.process.pauses++
-		h.process.signal(syscall.SIGSTOP)
-		s.fabric.SetPaused(h.ID, true)
+		s.setPaused(h, true)
 		s.recount(h)
 	}
 	return func() {
@@ -108,8 +106,7 @@ func (s *swarm) pause(victims []*host) (resume func()) {
 			if !p.stopping {
 				h.endOutages(s.clock.nowS())
 			}
-			s.fabric.SetPaused(h.ID, false)
-			p.signal(syscall.SIGCONT)
+			s.setPaused(h, false)
 			s.recount(h)
 		}
 	}
@@ -146,7 +143,7 @@ func (s *swarm) rot(victims []*host, i int) {
 			if h.Role == scenario.Seed {
 				return flip(s.operator.places(h.ID), share, rng)
 			}
-			places, err := stored(h.storeDir())
+			places, err := stored(h.storeDir(), s.virtual != nil)
 			return errors.Join(err, flip(places, share, rng))
 		}, func() { s.census.Doubt(h.ID) })
 	}

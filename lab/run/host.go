@@ -38,7 +38,7 @@ type host struct {
 	outages []outage
 	cost    report.Cost
 
-	// relayedBytes is how much the node says that it has fetched on behalf of other peers. It is counted only on kernel links.
+	// relayedBytes is how much the node says that it has fetched on behalf of other peers. It is counted only on links that carry packets.
 	relayedBytes int64
 }
 

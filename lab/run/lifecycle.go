@@ -3,6 +3,7 @@
 package run
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"syscall"
@@ -45,10 +46,15 @@ func (s *swarm) start(h *host) error {
 	p := &process{cmd: s.fabric.Command(h.ID, s.NodeCommand), idle: first == len(h.turns)}
 	s.fabric.Start(h.ID)
 	s.fabric.SetPaused(h.ID, false) // The previous process may have died while it was paused.
-	spec.Started = member.Now()
+	spec.Started = s.clock.now()
 	err := p.spawn(spec, s.logPath(h),
 		func(n member.Note) { s.loop.post(func() { s.noted(h, n) }) },
-		func() { s.loop.post(func() { s.exited(h) }) })
+		func() {
+			if s.virtual != nil {
+				s.virtual.Exited(h.ID)
+			}
+			s.loop.post(func() { s.exited(h) })
+		})
 	if err != nil {
 		return fmt.Errorf("start %s: %w", h.Name(), err)
 	}
@@ -104,6 +110,7 @@ func (s *swarm) profiles(h *host) bool {
 
 // noted takes in a note from the host's process.
 func (s *swarm) noted(h *host, n member.Note) {
+	h.process.notesRead++
 	switch n.Kind {
 	case member.Ready:
 		h.process.ready = true
@@ -145,12 +152,38 @@ func (s *swarm) stop(h *host, how scenario.Action) {
 		p.signal(syscall.SIGKILL)
 		return
 	}
-	p.tell(member.Leave)
+	s.order(h, member.Leave)
 	s.loop.at(s.clock.nowS()+leaveS, func() {
 		if h.process == p {
 			s.stop(h, scenario.Kill)
 		}
 	})
+}
+
+func (s *swarm) stopAll(how scenario.Action) {
+	for _, h := range s.nodes {
+		s.stop(h, how)
+	}
+}
+
+// order sends an order to the host's process.
+func (s *swarm) order(h *host, order member.Order) {
+	h.process.tell(order)
+	if s.virtual != nil {
+		s.virtual.Ordered(h.ID)
+	}
+}
+
+// setPaused stops the host's process, or lets it go on.
+func (s *swarm) setPaused(h *host, paused bool) {
+	s.fabric.SetPaused(h.ID, paused)
+	switch {
+	case s.virtual != nil: // The links stop the node's clock, and need its process to go on taking packets.
+	case paused:
+		h.process.signal(syscall.SIGSTOP)
+	default:
+		h.process.signal(syscall.SIGCONT)
+	}
 }
 
 // exited records the end of the host's process, and restarts it if it is due to.
@@ -175,7 +208,7 @@ func (s *swarm) exited(h *host) {
 }
 
 // shutdown ends every process, letting each log its last figures if it can.
-func (s *swarm) shutdown() {
+func (s *swarm) shutdown(ctx context.Context) {
 	defer close(s.loop.over)
 	running := func(h *host) bool { return h.process != nil }
 	s.loop.tasks = nil
@@ -183,8 +216,11 @@ func (s *swarm) shutdown() {
 		h.gone = true
 		if running(h) {
 			s.stop(h, scenario.Leave)
-			h.process.signal(syscall.SIGCONT)
+			s.setPaused(h, false)
 		}
+	}
+	if s.virtual != nil && s.loop.run(ctx, func() bool { return !slices.ContainsFunc(s.nodes, running) }) != nil {
+		s.stopAll(scenario.Kill)
 	}
 	deadline := time.After(leaveS * time.Second)
 	for slices.ContainsFunc(s.nodes, func(h *host) bool { return running(h) || h.working }) {
@@ -192,9 +228,7 @@ func (s *swarm) shutdown() {
 		case do := <-s.loop.inbox:
 			do()
 		case <-deadline:
-			for _, h := range s.nodes {
-				s.stop(h, scenario.Kill)
-			}
+			s.stopAll(scenario.Kill)
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/report"
 	"github.com/kestrel-commons/kestrel/lab/slowclock"
+	"github.com/kestrel-commons/kestrel/lab/virtual"
 	"github.com/kestrel-commons/kestrel/lab/workload"
 )
 
@@ -99,6 +100,11 @@ func Run(ctx context.Context, p *plan.Plan, opts Options) (rec *report.Record, e
 	if err != nil {
 		return nil, err
 	}
+	if links, ok := s.fabric.(*virtual.Net); ok {
+		if err := s.keepVirtualTime(links); err != nil {
+			return nil, err
+		}
+	}
 	s.printf("models and reference replies are ready after %.0f s", time.Since(began).Seconds())
 	if err := s.observe(ctx, ref); err != nil {
 		return nil, err
@@ -145,7 +151,7 @@ func (s *swarm) prepare(ctx context.Context) (*site, *workload.Reference, error)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := available.check(needOf(s.plan, nil)); err != nil {
+	if err := available.check(needOf(s.plan, nil, s.Links)); err != nil {
 		return nil, nil, err
 	}
 	site, err := s.generate(s.path(dataDir, "site"))
@@ -156,20 +162,24 @@ func (s *swarm) prepare(ctx context.Context) (*site, *workload.Reference, error)
 	if err != nil {
 		return nil, nil, err
 	}
-	return site, ref, available.check(needOf(s.plan, ref.Needs))
+	return site, ref, available.check(needOf(s.plan, ref.Needs, s.Links))
 }
 
 // observe runs the nodes from the start phase to the end, with the census beside them.
 func (s *swarm) observe(ctx context.Context, ref *workload.Reference) error {
 	s.clock.restart()
 	s.census = census.New(s.operator.manifests, s.fabric.Reported, s.clock.nowS)
-	defer s.shutdown()
+	defer s.shutdown(ctx)
 
 	var sweeping sync.WaitGroup
 	defer sweeping.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sweeping.Go(func() { s.sweep(ctx) })
+	if s.virtual != nil {
+		s.census.CheckFilesWith(virtual.Holds)
+	} else {
+		sweeping.Go(func() { s.sweep(ctx) })
+	}
 
 	if err := s.settle(ctx); err != nil {
 		return err

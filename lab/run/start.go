@@ -53,7 +53,7 @@ func (s *swarm) settle(ctx context.Context) error {
 func (s *swarm) tellTrackers(order member.Order) {
 	for _, h := range s.nodes {
 		if h.Role == scenario.Tracker && h.live() {
-			h.process.tell(order)
+			s.order(h, order)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/census"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/report"
+	"github.com/kestrel-commons/kestrel/lab/virtual"
 )
 
 // swarm is a run in progress. One goroutine owns it, and runs its loop; others
@@ -18,6 +19,9 @@ type swarm struct {
 	plan     *plan.Plan
 	operator *operator
 	fabric   Fabric
+	// virtual is the fabric if its links are virtual, and nil otherwise. The census was then last swept at sweptS.
+	virtual  *virtual.Net
+	sweptS   float64
 	census   *census.Census
 	linksDir string
 	clock    clock
@@ -28,6 +32,6 @@ type swarm struct {
 
 	record report.Record
 	losses []loss
-	// heldAtStart is the set of slices that any volunteer had when the clock started. It is set only on kernel links.
+	// heldAtStart is the set of slices that any volunteer had when the clock started. It is set only on links that carry packets.
 	heldAtStart map[manifest.Slice]bool
 }

@@ -1,0 +1,73 @@
+//go:build linux
+
+// Package clock gives a process a virtual clock, which moves only while all its goroutines wait, and only as far
+// as one of them, the driver, allows. The product's source knows nothing of it.
+//
+// A program has that clock if it was built by the Recipe. It must be started with GOMAXPROCS=1. It is never preempted,
+// and draws all its randomness from a seed. A system call stops the whole process and takes no time, so the process must not use real sockets.
+package clock
+
+import (
+	_ "embed"
+	"fmt"
+	"time"
+	_ "unsafe" // for go:linkname
+
+	"github.com/kestrel-commons/kestrel/lab/twin"
+)
+
+const (
+	// Epoch is the time at which every virtual clock starts, since 1970: the first moment of 2030.
+	Epoch = 1893456000 * time.Second
+	// Grain is the precision of timers, which fire at its multiples. Real ones are about as late.
+	Grain = 250 * time.Microsecond
+
+	seedVar = "KESTREL_VIRTUAL_SEED"
+)
+
+//go:embed runtime.go.txt
+var runtimeSource string
+
+//go:embed sysrand.go.txt
+var sysrandSource string
+
+// runBefore is set by the runtime of a program that has a virtual clock, and is nil in any other.
+//
+//go:linkname runBefore
+var runBefore func(fromNs, limitNs int64) (nextNs int64)
+
+// IsVirtual reports whether this process has a virtual clock.
+func IsVirtual() bool { return runBefore != nil }
+
+// Now returns the time since 1970.
+func Now() time.Duration { return time.Duration(time.Now().UnixNano()) }
+
+// RunBefore moves the clock on to from, and then lets the other goroutines run until all wait for limit or later. It
+// returns when the next timer is due. Only the driver calls it.
+func RunBefore(from, limit time.Duration) (next time.Duration) {
+	return time.Duration(runBefore(int64(from), int64(limit)))
+}
+
+// SeedSetting returns the entry of a process's environment that seeds its randomness.
+func SeedSetting(seed uint64) string { return fmt.Sprintf("%s=%016x", seedVar, seed) }
+
+// Recipe builds a program that has a virtual clock.
+func Recipe() twin.Recipe {
+	return twin.Recipe{
+		Name:  "virtual/clock",
+		Added: map[string]string{"runtime/virtual.go": runtimeSource, "crypto/internal/sysrand/virtual.go": sysrandSource},
+		Edits: []twin.Edit{
+			{Path: "runtime/time_nofake.go", Before: "var faketime int64", After: "var faketime int64 = virtualEpochNs"},
+			{Path: "runtime/time_nofake.go", Before: "return nanotime1()", After: "return faketime"},
+			{Path: "runtime/time.go", Before: "return time_now()", After: "return virtualNow()"},
+			{Path: "runtime/time.go", Before: "return nanotime()\n", After: "return virtualNano()\n"},
+			{Path: "runtime/proc.go", Before: "beforeIdle(now, pollUntil)", After: "virtualIdle(pollUntil)"},
+			// The monitor thread would preempt goroutines by the machine's time, and let others run during a system call.
+			{Path: "runtime/proc.go", Before: "newm(sysmon, nil, -1)", After: ""},
+			{Path: "runtime/rand.go", Before: "globalRand.state.Init(*seed)", After: "virtualSeed(seed); globalRand.state.Init(*seed)"},
+			{Path: "crypto/internal/sysrand/rand.go", Before: "err := read(b)", After: "err := readSeeded(b)"},
+			// All the nodes would wait for one node's flush, and no run cuts the machine's power.
+			{Path: "internal/poll/fd_fsync_posix.go", Before: "return syscall.Fsync(fd.Sysfd)", After: "_ = syscall.Fsync; return nil"},
+		},
+	}
+}

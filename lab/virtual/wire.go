@@ -1,0 +1,194 @@
+//go:build linux
+
+package virtual
+
+import (
+	"cmp"
+	"slices"
+	"time"
+	"unsafe"
+)
+
+const (
+	mtuBytes        = 1500
+	udpHeaderBytes  = 28
+	maxPayloadBytes = mtuBytes - udpHeaderBytes
+
+	// bulkBytes is the least payload that is taken for weights.
+	bulkBytes = 1000
+)
+
+// An envelope says where a packet goes, and when.
+type envelope struct {
+	// due is when the packet reaches the receiver's queue, and after that when it has left the queue.
+	due    time.Duration
+	from   endpoint
+	toPort uint16
+	isTCP  bool
+	// length counts the bytes that the packet holds. Its payload is less than that if it is TCP's.
+	length, payloadBytes, wireBytes uint16
+}
+
+// A parcel is a packet in an arena, where its bytes follow it.
+type parcel struct {
+	envelope
+	// previous is the offset of the parcel that was left for the same receiver before this one, or zero.
+	previous uint64
+}
+
+const parcelBytes = int(unsafe.Sizeof(parcel{}))
+
+// A packet has been taken from an arena by its receiver.
+type packet struct {
+	envelope
+	buffer [maxPayloadBytes]byte
+}
+
+func (k *packet) bytes() []byte { return k.buffer[:k.length] }
+
+// A wire is one node's link: it sends through the uplink, and receives through the downlink.
+type wire struct {
+	*shared
+	id   int
+	site *site
+
+	// The part of this window's arena from offset to end is the node's to fill.
+	offset, end int
+	// coming holds the packets that have yet to reach the downlink's queue, and queued those that have yet to leave it.
+	coming []*packet
+	queued queue[*packet]
+	spare  []*packet
+}
+
+// send puts a packet that consists of head and body through the uplink, and leaves it for its receiver.
+func (w *wire) send(e envelope, to int32, head, body []byte, now time.Duration) {
+	sent, ok := w.site.up.pass(int(e.wireBytes), now)
+	if !ok || to == nowhere {
+		return
+	}
+	receiver := &w.sites[to]
+	e.due = sent + w.site.up.delay
+	e.length = uint16(len(head) + len(body))
+	arena := w.arenas[w.window%2]
+	offset := w.reserve(parcelBytes + int(e.length))
+	copy(arena[offset+parcelBytes:], head)
+	copy(arena[offset+parcelBytes+len(head):], body)
+	p := at[parcel](arena, offset)
+	p.envelope = e
+	for inbox := &receiver.inboxes[w.window%2]; ; {
+		p.previous = inbox.Load()
+		if inbox.CompareAndSwap(p.previous, uint64(offset)) {
+			return
+		}
+	}
+}
+
+// reserve returns the offset of some bytes in this window's arena. It is never zero.
+func (w *wire) reserve(bytes int) (offset int) {
+	if w.offset+bytes > w.end {
+		w.offset = int(w.arenaUsed.Add(blockBytes))
+		w.end = w.offset + blockBytes
+	}
+	offset = w.offset
+	w.offset += roundUp(bytes, 8)
+	return offset
+}
+
+// beginWindow takes the packets that were sent in the last window, and puts those that arrive in this one through the downlink.
+func (w *wire) beginWindow() {
+	w.offset = 0
+	w.end = 0
+	w.collect()
+	arrived := 0
+	for ; arrived < len(w.coming) && w.coming[arrived].due < w.until; arrived++ {
+		k := w.coming[arrived]
+		ok := w.isReachedBy(int(k.from.node))
+		if ok {
+			k.due, ok = w.site.down.pass(int(k.wireBytes), k.due)
+		}
+		if !ok {
+			w.recycle(k)
+			continue
+		}
+		w.count(k)
+		w.queued.push(k)
+	}
+	w.coming = slices.Delete(w.coming, 0, arrived)
+}
+
+func (w *wire) collect() {
+	last := (w.window - 1) % 2
+	known := len(w.coming)
+	for offset := int(w.site.inboxes[last].Load()); offset != 0; {
+		p := at[parcel](w.arenas[last], offset)
+		k := w.newPacket()
+		k.envelope = p.envelope
+		// This delay comes before the queue, which changes no packet's fate, and makes a window twice as long.
+		k.due += w.site.down.delay
+		copy(k.bytes(), w.arenas[last][offset+parcelBytes:])
+		w.coming = append(w.coming, k)
+		offset = int(p.previous)
+	}
+	if len(w.coming) > known {
+		// An uplink sends one packet at a time, so no two have the same time and sender.
+		slices.SortFunc(w.coming, func(a, b *packet) int {
+			if a.due != b.due {
+				return cmp.Compare(a.due, b.due)
+			}
+			return cmp.Compare(a.from.node, b.from.node)
+		})
+	}
+}
+
+func (w *wire) isReachedBy(sender int) bool {
+	return w.sites[sender].side.Load() == w.site.side.Load() && w.unpunchable[w.id*w.nodes+sender] == 0
+}
+
+func (w *wire) count(k *packet) {
+	sender := &w.sites[k.from.node]
+	bytes := int64(k.payloadBytes)
+	if bytes < bulkBytes {
+		sender.smallSent.Add(bytes)
+		return
+	}
+	sender.bulkSent.Add(bytes)
+	w.site.bulkReceived += bytes
+	if w.site.isChatter {
+		sender.bulkToChatters.Add(bytes)
+	}
+}
+
+func (w *wire) newPacket() *packet {
+	if len(w.spare) == 0 {
+		return new(packet)
+	}
+	k := w.spare[len(w.spare)-1]
+	w.spare = w.spare[:len(w.spare)-1]
+	return k
+}
+
+func (w *wire) recycle(k *packet) { w.spare = append(w.spare, k) }
+
+// A queue is first in, first out. It keeps its memory.
+type queue[T any] struct {
+	items []T
+	head  int
+}
+
+func (q *queue[T]) all() []T    { return q.items[q.head:] }
+func (q *queue[T]) length() int { return len(q.items) - q.head }
+
+func (q *queue[T]) push(items ...T) {
+	if len(q.items)+len(items) > cap(q.items) && q.head >= q.length() {
+		q.items = q.items[:copy(q.items, q.all())]
+		q.head = 0
+	}
+	q.items = append(q.items, items...)
+}
+
+func (q *queue[T]) drop(count int) { q.head += count }
+
+func (q *queue[T]) pop() T {
+	q.head++
+	return q.items[q.head-1]
+}
