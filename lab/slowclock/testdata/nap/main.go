@@ -14,7 +14,7 @@ import (
 )
 
 func main() {
-	if err := slowclock.Ensure(context.Background(), 3, "./testdata/nap", os.Stderr); err != nil {
+	if err := slowclock.Ensure(context.Background(), 3, "github.com/kestrel-commons/kestrel/lab/slowclock/testdata/nap", os.Stderr); err != nil {
 		log.Fatal(err)
 	}
 	kernelStart := kernelNow()
