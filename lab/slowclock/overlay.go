@@ -31,4 +31,6 @@ func recipe() twin.Recipe {
 
 // Build builds the main package pkg, as named from the folder dir, into a slowable program at
 // the absolute path out. It needs the Go toolchain, which it leaves unchanged.
-func Build(ctx context.Context, dir, pkg, out string) error { return recipe().Build(ctx, dir, pkg, out) }
+func Build(ctx context.Context, dir, pkg, out string) error {
+	return recipe().Build(ctx, dir, pkg, out)
+}
