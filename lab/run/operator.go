@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
+	"github.com/kestrel-commons/kestrel/lab/member"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 	"github.com/kestrel-commons/kestrel/lab/webserver"
@@ -61,6 +62,9 @@ func (s *swarm) generate(dir string) (*site, error) {
 // newOperator sets up the swarm's catalogue at shared, slices all the models, and
 // publishes those that are due before the clock starts.
 func (s *swarm) newOperator(ctx context.Context, shared *site) (*operator, error) {
+	if s.Links == member.VirtualLinks {
+		defer s.seedKeys()()
+	}
 	trackers, seeds, err := s.catalogNodes()
 	if err != nil {
 		return nil, err

@@ -4,7 +4,11 @@ package run
 
 import (
 	"context"
+	cryptorand "crypto/rand"
+	"crypto/sha256"
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -24,6 +28,14 @@ func (s *swarm) keepVirtualTime(links *virtual.Net) error {
 	s.clock.source = func() member.Instant { return member.Instant(links.Now()) }
 	s.loop.stepper = s
 	return links.ShareWeights(s.operator.manifests, s.operator.shared.files)
+}
+
+// seedKeys makes the keys that this process creates depend only on the plan's seed, until restore is called.
+// The nodes' own do already. None protects anything, since no virtual packet leaves the lab.
+func (s *swarm) seedKeys() (restore func()) {
+	system := cryptorand.Reader
+	cryptorand.Reader = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, "keys ", s.plan.Seed)))
+	return func() { cryptorand.Reader = system }
 }
 
 // A stepper moves a virtual clock.
