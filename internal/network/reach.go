@@ -293,6 +293,9 @@ func (r *reachMonitor) watchInterfaces() {
 // started only once a tracker has found a NAT in the way.
 func (r *reachMonitor) mapPort(outer netip.Addr) {
 	h := r.host
+	if h.sockets.OnStack() { // The NAT is a test bench's, and this machine's router must not be asked.
+		return
+	}
 	h.whileUnpaused(func(ctx context.Context) { portmap.Keep(ctx, outer, h.Port(), 0, r.setPort, h.log) })
 }
 

@@ -51,6 +51,9 @@ func (stackSocket) pause(d time.Duration)             { time.Sleep(d) }
 func (stackSocket) coalesce()                         {}
 func (s stackSocket) heldFor(index int) time.Duration { return s.HeldFor(index) }
 
+// OnStack reports whether the sockets are a Stack's, and so not on this machine's network.
+func (s *Sockets) OnStack() bool { return s.stack != nil }
+
 func (s *Sockets) openUDP() (udpSocket, error) {
 	if s.stack != nil {
 		conn, err := s.stack.ListenUDP(s.addr)

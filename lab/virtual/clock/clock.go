@@ -4,7 +4,7 @@
 // as one of them, the driver, allows. The product's source knows nothing of it.
 //
 // A program has that clock if it was built by the Recipe. It must be started with GOMAXPROCS=1. It is never preempted,
-// and draws all its randomness from a seed. A system call stops the whole process and takes no time, so the process must not use real sockets.
+// and draws all its randomness from a seed. A system call stops the whole process and takes no time, and package net opens no socket.
 package clock
 
 import (
@@ -64,8 +64,13 @@ func Recipe() twin.Recipe {
 			{Path: "runtime/proc.go", Before: "beforeIdle(now, pollUntil)", After: "virtualIdle(pollUntil)"},
 			// The monitor thread would preempt goroutines by the machine's time, and let others run during a system call.
 			{Path: "runtime/proc.go", Before: "newm(sysmon, nil, -1)", After: ""},
+			// Without these locks the process never needs a second thread, which would have randomness of its own.
+			{Path: "runtime/proc.go", Before: "\tlockOSThread()\n\n\tif mp != &m0", After: "\tif mp != &m0"},
+			{Path: "runtime/proc.go", Before: "needUnlock = false\n\tunlockOSThread()", After: "needUnlock = false"},
 			{Path: "runtime/rand.go", Before: "globalRand.state.Init(*seed)", After: "virtualSeed(seed); globalRand.state.Init(*seed)"},
 			{Path: "crypto/internal/sysrand/rand.go", Before: "err := read(b)", After: "err := readSeeded(b)"},
+			// A real socket would not keep virtual time, and could reach the machine's own network.
+			{Path: "net/hook_unix.go", Before: "= syscall.Socket", After: "= func(int, int, int) (int, error) { return -1, syscall.ENETDOWN }"},
 			// All the nodes would wait for one node's flush, and no run cuts the machine's power.
 			{Path: "internal/poll/fd_fsync_posix.go", Before: "return syscall.Fsync(fd.Sysfd)", After: "_ = syscall.Fsync; return nil"},
 		},
