@@ -34,7 +34,7 @@ func Unmarshal(raw []byte, v any, harmless ...string) error {
 }
 
 // Harmless is the type of a blank field whose tag names the JSON fields that its struct may ignore, because they cannot change
-// a reply:
+// a reply. A struct may have only one, counting those of the structs that it embeds:
 //
 //	_ api.Harmless `fields:"id status"`
 type Harmless struct{}
@@ -87,7 +87,7 @@ func asksForNothing(field, value string) bool {
 		"n": "1", "best_of": "1", "repetition_penalty": "1", "tfs_z": "1",
 		"top_logprobs": "0", "mirostat": "0", "dry_multiplier": "0", "xtc_probability": "0", "dynatemp_range": "0",
 		"logprobs": "false", "echo": "false", "background": "false",
-		"modalities": `["text"]`, "function_call": `"none"`, "verbosity": `"medium"`, "tool_choice": `"auto"`,
+		"modalities": `["text"]`, "function_call": `"none"`, "verbosity": `"medium"`, "tool_choice": `"auto"`, "mode": `"standard"`,
 	}
 	if field == "web_search_options" { // Even an empty object turns the search on.
 		return value == "null"
@@ -107,37 +107,6 @@ func RefuseMisplaced(kind string, texts map[string]string, own ...string) error 
 	return nil
 }
 
-// Text is a message's text. In JSON it is either a string, or a list of parts that must all be text.
-type Text string
-
-type textPart struct {
-	Type, Text string
-	// OpenAI's Agents SDK copies a reply's role, reasoning and calls into its text part. It sends the calls in their own place too.
-	_ Harmless `fields:"id annotations citations logprobs parsed parsed_output index cache_control prompt_cache_breakpoint role reasoning_content tool_calls"`
-}
-
-func (t *Text) UnmarshalJSON(raw []byte) error {
-	if raw[0] != '[' {
-		return json.Unmarshal(raw, (*string)(t))
-	}
-	var parts []textPart
-	if err := json.Unmarshal(raw, &parts); err != nil {
-		return err
-	}
-	texts := make([]string, len(parts))
-	for i, part := range parts {
-		if !strings.HasSuffix(part.Type, "text") { // The APIs call text parts "text", "input_text" or "output_text".
-			return fmt.Errorf("only text is supported in a message, and not content of type %.20q", part.Type)
-		}
-		texts[i] = part.Text
-	}
-	if err := Unmarshal(raw, &parts); err != nil {
-		return err
-	}
-	*t = Text(strings.Join(texts, "\n"))
-	return nil
-}
-
 // Strings is a list of strings. In JSON, a single string stands for a list of one.
 type Strings []string
 
@@ -147,32 +116,6 @@ func (s *Strings) UnmarshalJSON(raw []byte) error {
 	}
 	*s = Strings{""}
 	return json.Unmarshal(raw, &(*s)[0])
-}
-
-// Effort is how much a model should reason. In JSON it is any of the APIs' names for a level, or true or false.
-type Effort engine.Effort
-
-func (e *Effort) UnmarshalJSON(raw []byte) error {
-	switch strings.Trim(string(raw), `"`) {
-	case "null", "":
-	case "none", "false":
-		*e = Effort(engine.EffortNone)
-	case "minimal", "low":
-		*e = Effort(engine.EffortLow)
-	case "true":
-		*e = Effort(engine.EffortOn)
-	case "medium":
-		*e = Effort(engine.EffortMedium)
-	case "high":
-		*e = Effort(engine.EffortHigh)
-	case "xhigh":
-		*e = Effort(engine.EffortExtraHigh)
-	case "max":
-		*e = Effort(engine.EffortMax)
-	default:
-		return fmt.Errorf("%.20s is not a level of reasoning; use none, low, medium or high", raw)
-	}
-	return nil
 }
 
 // Schema is a JSON schema. It is nil if the request leaves it out, or gives null.

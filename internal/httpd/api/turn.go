@@ -2,8 +2,10 @@ package api
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"maps"
 	mathrand "math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -23,7 +25,29 @@ type Turn struct {
 	// Seed is the seed for sampling. If it is nil or negative, a random one is used, so that asking again gives another
 	// reply.
 	Seed *int64
+
+	// foreign is the type of a part of the user's newest message that the model cannot be given, or is empty.
+	foreign string
+	// lastRole is the role of the last message that is not the system's.
+	lastRole string
 }
+
+// Add appends a message, whose Text had the given Foreign. The turn is refused if that is not empty in the user's newest message,
+// since they want an answer about it. That does not hold just after a tool's result, where some clients put the tool's pictures.
+func (t *Turn) Add(m engine.Message, foreign string) {
+	t.Messages = append(t.Messages, m)
+	isPlaceholder := m.Role == "assistant" && m.Content == "" && m.Reasoning == "" && len(m.Calls) == 0
+	if isSystem(m) || isPlaceholder {
+		return
+	}
+	t.foreign = ""
+	if m.Role == "user" && t.lastRole != "tool" {
+		t.foreign = foreign
+	}
+	t.lastRole = m.Role
+}
+
+func isSystem(m engine.Message) bool { return m.Role == "system" || m.Role == "developer" }
 
 // Reply is a finished reply. Each of its tool calls has been given an ID.
 type Reply struct {
@@ -41,6 +65,32 @@ func ContinuesReply(text string) bool { return strings.HasPrefix(text, "\n\n") }
 // NewID returns a random id for a part of a response, such as a message or a tool call.
 func NewID(prefix string) string { return prefix + rand.Text() }
 
+// Offer gives the model some tools. If several have one name, the last replaces the first.
+func (t *Turn) Offer(tools []engine.Tool) {
+	places := make(map[string]int)
+	for _, tool := range tools {
+		if at, isKnown := places[tool.Name]; isKnown {
+			t.Tools[at] = tool
+			continue
+		}
+		places[tool.Name] = len(t.Tools)
+		t.Tools = append(t.Tools, tool)
+	}
+}
+
+// Forbid takes back the tools whose names isForbidden picks.
+func (t *Turn) Forbid(isForbidden func(name string) bool) {
+	var allowed []engine.Tool
+	for _, tool := range t.Tools {
+		if isForbidden(tool.Name) {
+			t.Forbidden = append(t.Forbidden, tool)
+		} else {
+			allowed = append(allowed, tool)
+		}
+	}
+	t.Tools = allowed
+}
+
 // Choose applies a request's tool_choice. The mode is "auto" (or empty), "none" or "required". If name is not empty, the
 // model must call the tool of that name.
 func (t *Turn) Choose(mode, name string) error {
@@ -51,8 +101,7 @@ func (t *Turn) Choose(mode, name string) error {
 	case mode == "required":
 		t.MustCall = true
 	case mode == "none":
-		t.Forbidden = t.Tools
-		t.Tools = nil
+		t.Forbid(func(string) bool { return true })
 	case mode != "" && mode != "auto":
 		return engine.Refuse("tool_choice %.20q is not supported", mode)
 	}
@@ -98,6 +147,8 @@ func (t Turn) request() (engine.Request, error) {
 		return req, engine.Refuse("the field model is required; GET /v1/models lists the models")
 	case len(req.Messages) == 0 && req.Prompt == "":
 		return req, engine.Refuse("the request has no messages and no prompt")
+	case t.foreign != "":
+		return req, engine.Refuse("only text is supported in a new message, and not content of type %.20q", t.foreign)
 	case len(req.Stop) > maxStops || slices.ContainsFunc(req.Stop, func(s string) bool { return len(s) > maxStopBytes }):
 		return req, engine.Refuse("the field stop may have at most %d strings, of at most %d bytes each", maxStops, maxStopBytes)
 	}
@@ -121,6 +172,26 @@ func (t Turn) request() (engine.Request, error) {
 	return req, sampling.Check()
 }
 
+// billingLine matches what Anthropic's coding client puts before its system prompt, for Anthropic's accounts. It may differ in
+// each request, and no earlier turn's context could then be reused.
+var billingLine = regexp.MustCompile(`^x-anthropic-billing-header:( *[\w-]+=[^;\n]*;?)* *\n*`)
+
+// withObjectArguments returns past calls with arguments that are JSON objects, as chat templates need. A history from another
+// server may have a call that was cut off or malformed.
+func withObjectArguments(calls []engine.Call) []engine.Call {
+	calls = slices.Clone(calls)
+	for i, call := range calls {
+		text := strings.TrimSpace(call.Arguments)
+		switch {
+		case text == "null":
+			calls[i].Arguments = "{}"
+		case text != "" && (text[0] != '{' || !json.Valid([]byte(text))):
+			calls[i].Arguments = encode(Object{"arguments": call.Arguments})
+		}
+	}
+	return calls
+}
+
 // plainRoles returns the messages with only the roles that chat templates know. It also joins the system messages at the
 // start into one, because some clients send several and some templates allow only one.
 func plainRoles(messages []engine.Message) (plain []engine.Message, _ error) {
@@ -129,11 +200,15 @@ func plainRoles(messages []engine.Message) (plain []engine.Message, _ error) {
 		if m.Role == "developer" {
 			m.Role = "system"
 		}
+		m.Calls = withObjectArguments(m.Calls)
 		switch {
 		case !slices.Contains([]string{"system", "user", "assistant", "tool"}, m.Role):
 			return nil, engine.Refuse("a message has the role %.20q; use system, user, assistant or tool", m.Role)
 		case m.Role == "system" && len(plain) == 0:
-			opening = append(opening, m.Signed())
+			if rest := billingLine.ReplaceAllString(m.Content, ""); rest != "" || m.Content == "" {
+				m.Content = rest
+				opening = append(opening, m.Signed())
+			}
 		default:
 			plain = append(plain, m)
 		}

@@ -11,6 +11,8 @@ import (
 type answer struct {
 	conn      *api.Conn
 	id, model string
+	// expectsThinking means that the client has asked for reasoning, so the reply probably begins with some.
+	expectsThinking bool
 
 	// blocks counts the content blocks that have been streamed. Only the last of them can still grow.
 	blocks int
@@ -45,26 +47,50 @@ func (a *answer) Begin() {
 	a.send("message_start", api.Object{"message": a.message([]api.Object{}, api.Reply{})})
 }
 
-func (a *answer) Idle() { a.send("ping", api.Object{}) }
+// Idle sends an empty piece of the open block, and opens the one that the reply is expected to begin with if there is none yet.
+// A ping alone would not do: Anthropic's libraries drop it, and their callers time the events that remain.
+func (a *answer) Idle() {
+	a.send("ping", api.Object{})
+	switch {
+	case a.blocks > 0:
+	case a.expectsThinking:
+		a.open(thinking(""))
+	default:
+		a.open(text(""))
+	}
+	a.grow("")
+}
 
 func (a *answer) Piece(p engine.Piece) {
-	var empty, delta api.Object
 	switch {
 	case p.Call != nil:
-		empty = toolUse(*p.Call, "{}")
-		delta = api.Object{"type": "input_json_delta", "partial_json": p.Call.Arguments}
+		a.open(toolUse(*p.Call, "{}"))
+		a.grow(p.Call.Arguments)
 	case p.Reasoning != "":
-		empty = thinking("")
-		delta = api.Object{"type": "thinking_delta", "thinking": p.Reasoning}
+		if a.lastType != "thinking" {
+			a.open(thinking(""))
+		}
+		a.grow(p.Reasoning)
 	default:
-		empty = text("")
-		delta = api.Object{"type": "text_delta", "text": p.Content}
+		if a.lastType != "text" {
+			a.open(text(""))
+		}
+		a.grow(p.Content)
 	}
-	if p.Call != nil || empty["type"] != a.lastType {
-		a.closeBlock()
-		a.send("content_block_start", api.Object{"index": a.blocks, "content_block": empty})
-		a.blocks++
-		a.lastType = empty["type"].(string)
+}
+
+func (a *answer) open(empty api.Object) {
+	a.closeBlock()
+	a.send("content_block_start", api.Object{"index": a.blocks, "content_block": empty})
+	a.blocks++
+	a.lastType = empty["type"].(string)
+}
+
+// grow adds to the open block.
+func (a *answer) grow(more string) {
+	delta := api.Object{"type": a.lastType + "_delta", a.lastType: more}
+	if a.lastType == "tool_use" {
+		delta = api.Object{"type": "input_json_delta", "partial_json": more}
 	}
 	// Any piece may be the last, if the reply then fails.
 	a.send("content_block_delta", a.conn.WithVersion(api.Object{"index": a.blocks - 1, "delta": delta}))

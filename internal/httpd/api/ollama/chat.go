@@ -18,6 +18,8 @@ type settings struct {
 	Think     api.Effort      `json:"think"`
 	KeepAlive api.KeepAlive   `json:"keep_alive"`
 	Options   options         `json:"options"`
+	// These say what to do with a conversation that is too long, which Kestrel refuses in any case.
+	_ api.Harmless `fields:"shift truncate"`
 }
 
 type options struct {
@@ -40,7 +42,7 @@ func (o *options) UnmarshalJSON(raw []byte) error {
 	type plain options
 	raw = pointlessZeros.ReplaceAll(raw, []byte("$1$2$3"))
 	return api.Unmarshal(raw, (*plain)(o), "num_keep", "num_batch", "num_gpu", "main_gpu", "num_thread",
-		"numa", "low_vram", "f16_kv", "use_mmap", "use_mlock", "mirostat_eta", "mirostat_tau")
+		"numa", "low_vram", "f16_kv", "use_mmap", "use_mlock", "mirostat_eta", "mirostat_tau", "draft_num_predict")
 }
 
 func (s settings) turn() api.Turn {
@@ -66,6 +68,7 @@ type message struct {
 	CallID   string       `json:"tool_call_id,omitempty"`
 	ToolName string       `json:"tool_name,omitempty"`
 	Name     string       `json:"name,omitempty"`
+	Images   []string     `json:"images,omitempty"`
 	_        api.Harmless `fields:"id"`
 }
 
@@ -102,7 +105,12 @@ func (s server) chat(c *api.Conn) error {
 		for _, call := range m.Calls {
 			said.Calls = append(said.Calls, engine.Call{ID: call.ID, Name: call.Function.Name, Arguments: string(call.Function.Arguments)})
 		}
-		t.Messages = append(t.Messages, said)
+		var picture api.Text
+		if len(m.Images) > 0 {
+			picture = api.Unseen("images")
+			said.Content += "\n" + picture.Words
+		}
+		t.Add(said, picture.Foreign)
 	}
 	for _, tool := range r.Tools {
 		t.Tools = append(t.Tools, tool.Function)

@@ -14,6 +14,9 @@ type chatRequest struct {
 	MaxCompletionTokens engine.Optional[int] `json:"max_completion_tokens"`
 	Format              format               `json:"response_format"`
 	Effort              api.Effort           `json:"reasoning_effort"`
+	Reasoning           api.Thinking         `json:"reasoning"`
+	Thinking            api.Thinking         `json:"thinking"`
+	EnableThinking      api.Thinking         `json:"enable_thinking"`
 	Template            template             `json:"chat_template_kwargs"`
 	Verbosity           verbosity            `json:"verbosity"`
 }
@@ -28,37 +31,52 @@ type message struct {
 	Calls            []struct {
 		ID       string
 		Function struct {
-			Name, Arguments string
-			_               api.Harmless `fields:"parsed_arguments"`
+			Name      string
+			Arguments api.Arguments
+			_         api.Harmless `fields:"parsed_arguments"`
 		}
-		_ api.Harmless `fields:"type index extra_content provider_specific_fields"`
+		Custom struct{ Name, Input string }
+		_      api.Harmless `fields:"type index extra_content provider_specific_fields"`
 	} `json:"tool_calls"`
-	_ api.Harmless `fields:"id refusal annotations parsed cache_control provider_specific_fields"`
+	_ api.Harmless `fields:"id refusal annotations parsed cache_control provider_specific_fields reasoning_details thinking_blocks"`
 }
 
 // template is the field chat_template_kwargs, with which clients of llama-server and vLLM turn reasoning on and off.
 type template struct {
-	EnableThinking api.Effort `json:"enable_thinking"`
-	Thinking       api.Effort `json:"thinking"`
-	Effort         api.Effort `json:"reasoning_effort"`
+	EnableThinking api.Thinking `json:"enable_thinking"`
+	Thinking       api.Thinking `json:"thinking"`
+	Effort         api.Effort   `json:"reasoning_effort"`
 }
 
-func (r chatRequest) turn() (api.Turn, error) {
-	t := r.settings.turn()
-	toggle := cmp.Or(r.Template.EnableThinking, r.Template.Thinking)
-	t.Effort = engine.Effort(cmp.Or(r.Effort, r.Template.Effort, toggle))
-	if engine.Effort(toggle) == engine.EffortNone { // A level says only how much to reason if reasoning is on.
-		t.Effort = engine.EffortNone
+// effort returns the level of reasoning, from all the fields in which clients of different servers give it.
+func (r chatRequest) effort() (level engine.Effort, err error) {
+	level = engine.Effort(cmp.Or(r.Effort, r.Template.Effort))
+	for _, field := range []api.Thinking{r.Reasoning, r.Thinking, r.EnableThinking, r.Template.EnableThinking, r.Template.Thinking} {
+		if level, err = field.Effort(level); err != nil {
+			return "", err
+		}
+	}
+	return level, nil
+}
+
+func (r chatRequest) turn() (t api.Turn, err error) {
+	t = r.settings.turn()
+	if t.Effort, err = r.effort(); err != nil {
+		return t, err
 	}
 	for _, m := range r.Messages {
-		said := engine.Message{Role: m.Role, Name: m.Name, Content: string(m.Content), Reasoning: cmp.Or(m.ReasoningContent, m.Reasoning), CallID: m.CallID}
+		said := engine.Message{Role: m.Role, Name: m.Name, Content: m.Content.Words, Reasoning: cmp.Or(m.ReasoningContent, m.Reasoning), CallID: m.CallID}
 		for _, call := range m.Calls {
-			said.Calls = append(said.Calls, engine.Call{ID: call.ID, Name: call.Function.Name, Arguments: call.Function.Arguments})
+			made := engine.Call{ID: call.ID, Name: call.Function.Name, Arguments: string(call.Function.Arguments)}
+			if call.Custom.Name != "" {
+				made = engine.Call{ID: call.ID, Name: call.Custom.Name, Arguments: customArguments(call.Custom.Input)}
+			}
+			said.Calls = append(said.Calls, made)
 		}
-		t.Messages = append(t.Messages, said)
+		t.Add(said, m.Content.Foreign)
 	}
 	limits := map[string]engine.Optional[int]{"max_tokens": r.MaxTokens, "max_completion_tokens": r.MaxCompletionTokens}
-	err := cmp.Or(t.Limit(limits), t.RefusePrefill(), r.Format.demand(&t), r.Verbosity.instruct(&t), r.offer(&t))
+	err = cmp.Or(t.Limit(limits), t.RefusePrefill(), r.Format.demand(&t), r.Verbosity.instruct(&t), r.offer(&t))
 	return t, err
 }
 
@@ -72,7 +90,7 @@ func (s *server) chat(c *api.Conn) error {
 		return err
 	}
 	if r.Stream {
-		return c.Stream(s.backend, t, &chatStream{completion: newCompletion(c, r.settings, "chat.completion.chunk")})
+		return c.Stream(s.backend, t, &chatStream{completion: newCompletion(c, r.settings, "chat.completion.chunk"), tools: r.index()})
 	}
 	return c.Answer(s.backend, t, func(reply api.Reply) api.Object {
 		message := api.Object{"role": "assistant", "content": reply.Content, "refusal": nil}
@@ -80,8 +98,9 @@ func (s *server) chat(c *api.Conn) error {
 			message["reasoning_content"] = reply.Reasoning
 		}
 		var calls []api.Object
+		tools := r.index()
 		for _, call := range reply.Calls {
-			calls = append(calls, toolCall(call))
+			calls = append(calls, toolCall(call, tools))
 		}
 		if calls != nil {
 			message["tool_calls"] = calls
@@ -90,12 +109,16 @@ func (s *server) chat(c *api.Conn) error {
 	})
 }
 
-func toolCall(call engine.Call) api.Object {
+func toolCall(call engine.Call, tools toolIndex) api.Object {
+	if tools[call.Name].Type == toolCustom {
+		return api.Object{"id": call.ID, "type": toolCustom, "custom": api.Object{"name": call.Name, "input": customInput(call.Arguments)}}
+	}
 	return api.Object{"id": call.ID, "type": "function", "function": api.Object{"name": call.Name, "arguments": call.Arguments}}
 }
 
 type chatStream struct {
 	completion
+	tools toolIndex
 	calls int
 }
 
@@ -104,7 +127,7 @@ func (s *chatStream) Begin() { s.send("delta", api.Object{"role": "assistant", "
 func (s *chatStream) Piece(p engine.Piece) {
 	switch {
 	case p.Call != nil:
-		call := toolCall(*p.Call)
+		call := toolCall(*p.Call, s.tools)
 		call["index"] = s.calls
 		s.calls++
 		s.send("delta", api.Object{"tool_calls": []api.Object{call}})
@@ -114,5 +137,7 @@ func (s *chatStream) Piece(p engine.Piece) {
 		s.send("delta", api.Object{"content": p.Content})
 	}
 }
+
+func (s *chatStream) Idle() { s.idle("delta", api.Object{}) }
 
 func (s *chatStream) End(reply api.Reply) { s.end("delta", api.Object{}, reply) }

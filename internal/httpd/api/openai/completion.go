@@ -34,6 +34,7 @@ func (s *server) complete(c *api.Conn) error {
 type textStream struct{ completion }
 
 func (s textStream) Begin()               {}
+func (s textStream) Idle()                { s.idle("text", "") }
 func (s textStream) Piece(p engine.Piece) { s.send("text", p.Content) }
 func (s textStream) End(reply api.Reply)  { s.end("text", "", reply) }
 
@@ -78,7 +79,11 @@ func (c completion) end(field string, value any, reply api.Reply) {
 	c.conn.RawEvent("data: [DONE]")
 }
 
-func (c completion) Idle() { c.conn.RawEvent(": working") }
+// idle sends an empty piece. A comment alone would not do: OpenAI's libraries drop it, and their callers time the events that remain.
+func (c completion) idle(field string, empty any) {
+	c.conn.RawEvent(": working")
+	c.send(field, empty)
+}
 
 // Fail sends an error event. It sends no [DONE], so that even a client that ignores the error sees that the reply is
 // incomplete.

@@ -1,6 +1,8 @@
 package openai
 
 import (
+	"cmp"
+	"encoding/json"
 	"maps"
 	"slices"
 	"time"
@@ -13,6 +15,7 @@ import (
 type response struct {
 	conn    *api.Conn
 	request responseRequest
+	tools   toolIndex
 	keep    func(id string, output []item)
 	id      string
 	created int64
@@ -22,7 +25,7 @@ type response struct {
 }
 
 func newResponse(c *api.Conn, r responseRequest, keep func(id string, output []item)) *response {
-	return &response{conn: c, request: r, keep: keep, id: api.NewID("resp_"), created: time.Now().Unix()}
+	return &response{conn: c, request: r, tools: r.index(), keep: keep, id: api.NewID("resp_"), created: time.Now().Unix()}
 }
 
 func (r *response) whole(reply api.Reply) api.Object {
@@ -51,22 +54,40 @@ func (r *response) Idle() {
 func (r *response) Piece(p engine.Piece) {
 	switch {
 	case p.Call != nil:
-		namespace, name := r.request.unqualify(p.Call.Name)
-		r.open(item{Type: itemCall, ID: api.NewID("fc_"), CallID: p.Call.ID, Namespace: namespace, Name: name})
-		r.last().Arguments = p.Call.Arguments
-		r.sendAbout("response.function_call_arguments.delta", api.Object{"delta": p.Call.Arguments})
+		r.call(*p.Call)
 	case p.Reasoning != "":
 		if r.last().Type != itemReasoning {
 			r.open(item{Type: itemReasoning, ID: api.NewID("rs_")})
 		}
-		r.last().Summary += api.Text(p.Reasoning)
+		r.last().Summary.Words += p.Reasoning
 		r.sendAbout("response.reasoning_summary_text.delta", api.Object{"delta": p.Reasoning})
 	default:
 		if r.last().Type != itemMessage {
 			r.open(item{Type: itemMessage, ID: api.NewID("msg_"), Role: "assistant"})
 		}
-		r.last().Content += api.Text(p.Content)
+		r.last().Content.Words += p.Content
 		r.sendAbout("response.output_text.delta", api.Object{"delta": p.Content, "logprobs": []any{}})
+	}
+}
+
+// call outputs a call, in the form that its kind of tool has.
+func (r *response) call(call engine.Call) {
+	called := r.tools[call.Name]
+	it := item{Type: itemCall, ID: api.NewID("fc_"), CallID: call.ID, Namespace: called.Namespace, Name: cmp.Or(called.Name, call.Name)}
+	switch called.Type {
+	case toolCustom:
+		it.Type = itemCustomCall
+		r.open(it)
+		r.last().Input = customInput(call.Arguments)
+		r.sendAbout("response.custom_tool_call_input.delta", api.Object{"delta": r.last().Input})
+	case toolSearch:
+		it.Type = itemSearchCall
+		it.Arguments = api.Arguments(call.Arguments)
+		r.open(it)
+	default:
+		r.open(it)
+		r.last().Arguments = api.Arguments(call.Arguments)
+		r.sendAbout("response.function_call_arguments.delta", api.Object{"delta": call.Arguments})
 	}
 }
 
@@ -116,13 +137,15 @@ func (r *response) closeLast() {
 	case "":
 		return
 	case itemReasoning:
-		r.sendAbout("response.reasoning_summary_text.done", api.Object{"text": it.Summary})
+		r.sendAbout("response.reasoning_summary_text.done", api.Object{"text": it.Summary.Words})
 		r.sendAbout("response.reasoning_summary_part.done", api.Object{"part": it.part()})
 	case itemMessage:
-		r.sendAbout("response.output_text.done", api.Object{"text": it.Content, "logprobs": []any{}})
+		r.sendAbout("response.output_text.done", api.Object{"text": it.Content.Words, "logprobs": []any{}})
 		r.sendAbout("response.content_part.done", api.Object{"part": it.part()})
 	case itemCall:
 		r.sendAbout("response.function_call_arguments.done", api.Object{"name": it.Name, "arguments": it.Arguments})
+	case itemCustomCall:
+		r.sendAbout("response.custom_tool_call_input.done", api.Object{"input": it.Input})
 	}
 	r.sendAbout("response.output_item.done", api.Object{"item": it.object([]api.Object{it.part()})})
 }
@@ -188,9 +211,17 @@ func (it item) object(parts []api.Object) api.Object {
 		o["call_id"] = it.CallID
 		o["name"] = it.Name
 		o["arguments"] = it.Arguments
-		if it.Namespace != "" {
-			o["namespace"] = it.Namespace
-		}
+	case itemCustomCall:
+		o["call_id"] = it.CallID
+		o["name"] = it.Name
+		o["input"] = it.Input
+	case itemSearchCall:
+		o["call_id"] = it.CallID
+		o["execution"] = "client"
+		o["arguments"] = json.RawMessage(it.Arguments)
+	}
+	if it.Namespace != "" {
+		o["namespace"] = it.Namespace
 	}
 	return o
 }
@@ -198,7 +229,7 @@ func (it item) object(parts []api.Object) api.Object {
 // part returns an item's text as a content part. Reasoning is sent as a summary, since that is what every client shows.
 func (it item) part() api.Object {
 	if it.Type == itemReasoning {
-		return api.Object{"type": "summary_text", "text": it.Summary}
+		return api.Object{"type": "summary_text", "text": it.Summary.Words}
 	}
-	return api.Object{"type": "output_text", "text": it.Content, "annotations": []any{}}
+	return api.Object{"type": "output_text", "text": it.Content.Words, "annotations": []any{}}
 }

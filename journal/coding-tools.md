@@ -1,0 +1,28 @@
+# What the chat APIs accept from coding tools
+
+**Decision.** A history is never refused for what the model cannot be given: it is told in words. A setting is honoured, or ignored if it cannot change the reply, or refused by name. An unknown setting is still refused. This stands.
+
+## The problem
+
+Five real clients ran against the APIs, with a scripted model that called their tools for reading a picture, patching a file and finding more tools.
+
+| client | before | after |
+|---|---|---|
+| Claude Code 2.1.361 | 400 after the picture, in five retries and every later turn | finishes |
+| Codex 0.183, as it is installed | 400 at once, for its search of the web | finishes |
+| Codex 0.183, with a name of OpenAI's | 400 at once, for its `custom` tool | finishes, and the patch is applied |
+| opencode 1.19.6 | 400 after the picture | finishes |
+| Qwen Code 0.15.10 | finishes | finishes |
+
+The other fields were taken from the types in OpenAI's and Anthropic's JavaScript packages.
+
+## Options
+
+- **Ignore every unknown field,** as most servers do. Nothing would break when a client changes, but a new sampler or format would be dropped with status 200. Rejected.
+- **Refuse a picture only in a user's message.** That was the first guess, and it fails opencode, which puts a tool's picture in a user's message after the result. So a message just after a result is let through too.
+- **Refuse `web_search` always.** Codex then needs a setting. **Drop it always:** a request whose only purpose is a search would get invented results. It is dropped only beside other tools.
+
+## Signs of life
+
+The libraries drop comments and pings, so a stream now gets an empty piece too. In Anthropic's format that needs an open block.
+An early `message_delta` would leave the finished message exactly as it is, but the format has that event only after the blocks, and a client may take it for the end. So a block is opened by a guess, and a wrong guess leaves it empty.
