@@ -43,7 +43,9 @@ func newShowCommand(env *environment) *cobra.Command {
 						fmt.Fprintf(w, "description\t%s\n", m.Description)
 					}
 					fmt.Fprintf(w, "licence\t%s\n", cmp.Or(m.License, "not stated"))
-					fmt.Fprintf(w, "experts\t%d in each of %d layers\n", m.Experts, m.Layers)
+					if m.Layers > 0 {
+						fmt.Fprintf(w, "experts\t%d in each of %d layers\n", m.Experts, m.Layers)
+					}
 					fmt.Fprintf(w, "size\t%s in %d slices\n", units.Bytes(m.Bytes), m.Slices)
 					fmt.Fprintf(w, "weights that every chat needs\t%s\n", units.Bytes(m.DenseBytes))
 					fmt.Fprintf(w, "on this machine\t%s in %d slices\n", localShare(m), m.LocalSlices)

@@ -8,6 +8,8 @@ type Piece struct {
 	// Call is a complete tool call. It is never sent in parts, because its arguments must first be
 	// checked to be a JSON object.
 	Call *Call
+	// Vector belongs to the next of the request's Texts.
+	Vector *Vector `json:",omitempty"`
 }
 
 // Append adds a piece of a reply to the assistant's message.

@@ -14,6 +14,8 @@ type Request struct {
 	// Prompt is raw text for the model to continue. It is used only if there are no Messages. No
 	// chat template is applied to it, and all of the reply is content.
 	Prompt string
+	// Texts, unless it is nil, takes the place of both. It asks an embedding or reranking model for vectors.
+	Texts *Texts `json:",omitempty"`
 
 	// Tools lists the tools that the model may call. To demand a certain tool, offer only that one
 	// and set MustCall.

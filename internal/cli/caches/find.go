@@ -116,6 +116,7 @@ func Matching(files []File, published *manifest.Manifest) []File {
 }
 
 // matchingSamples cuts a few experts from the file as publishing would, and returns how many of them the published model has.
+// Of a dense model it cuts any slices.
 func (f File) matchingSamples(published *manifest.Manifest) (n int) {
 	const samples = 8
 	model, err := gguf.OpenModel(f.Path)
@@ -127,8 +128,11 @@ func (f File) matchingSamples(published *manifest.Manifest) (n int) {
 	if err != nil || layout.Experts() != published.Experts() {
 		return 0
 	}
-	experts := layout.Len() - layout.FirstExpert()
-	for i := layout.FirstExpert(); i < layout.Len(); i += max(experts/samples, 1) {
+	first := layout.FirstExpert()
+	if !layout.HasExperts() {
+		first = 0
+	}
+	for i := first; i < layout.Len(); i += max((layout.Len()-first)/samples, 1) {
 		data := make([]byte, layout.SliceBytes(i))
 		if manifest.ReadExtents(model, layout.Extents(i), 0, data) == nil && published.Contains(manifest.Cut(data, published.ChunkBytes()).Slice().Hash) {
 			n++

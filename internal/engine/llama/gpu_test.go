@@ -245,3 +245,8 @@ func TestANaNEarlyInAPromptFailsTheReplyOnAGPU(t *testing.T) {
 		t.Errorf("got %q and %v", got.text, err)
 	}
 }
+
+func TestADenseModelsLogitsEqualTheWholeFilesOnAGPU(t *testing.T) {
+	cfg, device, _ := onAGPU(t)
+	checkIdentity(t, cfg, device, denseModels()[1:])
+}

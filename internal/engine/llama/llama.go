@@ -125,11 +125,7 @@ var failedAssertion = regexp.MustCompile(`\.(c|cpp):\d+: `)
 // only the headers of the model's files. If this machine cannot tell, because it has no llama.cpp or
 // that does not know the architecture, Check returns nil.
 func Check(ctx context.Context, cfg Config, files gguf.Model) error {
-	var tensors []gguf.Tensor
-	for _, f := range files {
-		tensors = append(tensors, f.Tensors...)
-	}
-	header, err := gguf.NewHeader(files[0].Metadata, tensors)
+	header, err := gguf.NewHeader(files[0].Metadata, files.Tensors())
 	if err != nil {
 		return err
 	}
@@ -175,6 +171,12 @@ func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(engine.
 }
 
 func (e *Engine) chat(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (done ipc.Done, err error) {
+	if layout := e.feeder.layout; layout != nil {
+		// The child would refuse it too, but only after the dense weights had been fetched.
+		if err := req.CheckPurpose(layout.Traits().Purpose); err != nil {
+			return done, err
+		}
+	}
 	e.endScrub()
 	err = e.withChild(ctx, req.OnAcquire, func(ctx context.Context, child *process, f *feeder) (emitted bool, err error) {
 		began := time.Now()
@@ -295,6 +297,9 @@ func (e *Engine) withChild(ctx context.Context, onAcquire func(slices []int), us
 		return err
 	}
 	if _, err := libs.Find(e.cfg.Libraries); err != nil && !e.child.Load().alive() {
+		return err
+	}
+	if err := e.checkMemory(ctx); err != nil {
 		return err
 	}
 	f := e.feeder

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -26,21 +25,19 @@ func Check(ctx context.Context, cfg llama.Config, files gguf.Model) error {
 	if err := synth.Check(files[0]); !errors.Is(err, synth.ErrNotSynthetic) {
 		return err
 	}
-	isExperts := func(t gguf.Tensor) bool {
-		_, ok := gguf.ExpertLayer(t.Name)
-		return ok
-	}
-	if !slices.ContainsFunc(files, func(f *gguf.File) bool { return slices.ContainsFunc(f.Tensors, isExperts) }) {
-		// Slicing refuses a model that has no experts, and explains that better.
-		return nil
+	if _, err := manifest.LayOut(files, manifest.Options{}); errors.Is(err, manifest.ErrNoModel) {
+		return err
 	}
 	return llama.Check(ctx, cfg, files)
 }
 
 // Run runs the sample chats on the model that m describes, and returns the slices that each chat
 // used. It calls begin before each chat. If a chat fails or TimeLimit passes, it returns the
-// results of the chats that had finished, and an error.
+// results of the chats that had finished, and an error. It runs none with a model that has no experts, or does not chat.
 func Run(ctx context.Context, m *manifest.Manifest, files gguf.Model, cfg llama.Config, begin func(chat, chats int)) ([][]int, error) {
+	if !m.HasExperts() || m.Traits().Purpose != gguf.Chat {
+		return nil, nil
+	}
 	ctx, cancel := context.WithTimeoutCause(ctx, TimeLimit, fmt.Errorf("the sample chats, which find the most used weights, took longer than their limit of %v", TimeLimit))
 	defer cancel()
 	recorder := engine.NewRecorder(m.Layout, files)

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
 // Layout says which of a model's slices are dense, and which holds each expert. A manifest
@@ -77,6 +78,9 @@ func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(engine.
 
 // Play is like Chat, but follows a script.
 func (e *Engine) Play(ctx context.Context, req engine.Request, script Script, emit func(engine.Piece) error) (engine.Result, error) {
+	if err := req.CheckPurpose(gguf.Chat); err != nil {
+		return engine.Result{}, err
+	}
 	if req.MustCall || req.Schema != nil {
 		return engine.Result{}, engine.Refuse("a synthetic model writes only made-up words, so it cannot call a tool or follow a schema")
 	}

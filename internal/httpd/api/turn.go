@@ -145,7 +145,7 @@ func (t Turn) request() (engine.Request, error) {
 	switch {
 	case t.Model == "":
 		return req, engine.Refuse("the field model is required; GET /v1/models lists the models")
-	case len(req.Messages) == 0 && req.Prompt == "":
+	case len(req.Messages) == 0 && req.Prompt == "" && req.Texts == nil:
 		return req, engine.Refuse("the request has no messages and no prompt")
 	case t.foreign != "":
 		return req, engine.Refuse("only text is supported in a new message, and not content of type %.20q", t.foreign)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
@@ -23,9 +24,11 @@ const (
 // SynthArchitecture is the architecture name that marks a GGUF file as a synthetic model.
 const SynthArchitecture = "kestrel-synth"
 
-// ErrNoExperts means that a model is not a mixture of experts. Every token would need all of its
-// weights, so there is no point in fetching them on demand.
-var ErrNoExperts = errors.New("the model has no experts; only mixture-of-experts models can be published")
+// denseSliceBytes is the size of the slices of a model that has no experts, which is about that of a small expert.
+const denseSliceBytes = 4 << 20
+
+// ErrNoModel means that a file is no language model, but for example an adapter, a projector or an importance matrix.
+var ErrNoModel = errors.New("the file has no experts and no token embeddings, so it is not a language model; give the model's main GGUF file")
 
 // EngineFor returns the engine that runs a model.
 func EngineFor(model gguf.Model) string {
@@ -64,8 +67,15 @@ func LayOut(model gguf.Model, opts Options) (*Layout, error) {
 			}
 		}
 	}
+	var largest int64
 	if r.Experts == 0 {
-		return nil, ErrNoExperts
+		if !slices.ContainsFunc(model.Tensors(), func(t gguf.Tensor) bool { return t.Name == gguf.TokenEmbeddings }) {
+			return nil, ErrNoModel
+		}
+		// The format demands a number of experts and a layer, but allows the layer to be empty.
+		r.Experts = 1
+		r.Layers = [][]Extent{nil}
+		largest = min(denseSliceBytes, MaxChunks*int64(cmp.Or(opts.ChunkBytes, DefaultChunkBytes)))
 	}
 	if opts.FirstLayout {
 		r.Tables = nil
@@ -73,7 +83,6 @@ func LayOut(model gguf.Model, opts Options) (*Layout, error) {
 	if describesHeaders {
 		r.Traits = traitsOf(model)
 	}
-	var largest int64
 	for _, extents := range r.Layers {
 		largest = max(largest, totalLength(extents))
 	}
@@ -94,9 +103,10 @@ func traitsOf(model gguf.Model) Traits {
 	architecture, _ := model[0].Metadata.String(gguf.KeyArchitecture)
 	used, _ := model[0].Metadata.Int(architecture + ".expert_used_count")
 	traits := Traits{Architecture: architecture, ExpertsUsed: int(used)}
+	traits.Purpose = gguf.PoolingOf(model[0].Metadata, model.Tensors()).Purpose()
 	hasOutput := false
 	for _, file := range model {
-		if embedding, ok := file.Tensor("token_embd.weight"); ok {
+		if embedding, ok := file.Tensor(gguf.TokenEmbeddings); ok {
 			traits.EmbeddingBytes = embedding.Bytes()
 		}
 		if _, ok := file.Tensor("output.weight"); ok {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
 // These constants limit a layout. They are far above any real model's needs, and keep all
@@ -56,6 +58,8 @@ type Traits struct {
 	// EmbeddingBytes is the size of the token embeddings. They are part of the dense weights, but
 	// each token reads only one row of them.
 	EmbeddingBytes int64 `json:"embedding_bytes,omitempty"`
+	// Purpose says whether the model chats, embeds or reranks.
+	Purpose gguf.Purpose `json:"purpose,omitempty"`
 }
 
 // Layout maps slices to the bytes of a model's files. Every byte of every file is in exactly one
@@ -129,7 +133,9 @@ func newLayout(r rules) (*Layout, error) {
 	if l.Len() > MaxSlices {
 		return nil, fmt.Errorf("the model would have %d slices, and the limit is %d", l.Len(), MaxSlices)
 	}
-	l.firsts = slices.Repeat([]int{-1}, len(r.Layers))
+	if l.HasExperts() {
+		l.firsts = slices.Repeat([]int{-1}, len(r.Layers))
+	}
 	for i, routed := range l.routed {
 		l.firsts[routed.layer] = l.firstExpert + i*r.Experts
 	}
@@ -248,6 +254,9 @@ func (l *Layout) DenseSlices() []int {
 
 // Layers returns the number of layers, counting up to and including the last one that has experts.
 func (l *Layout) Layers() int { return len(l.firsts) }
+
+// HasExperts reports whether the model is a mixture of experts, and not dense.
+func (l *Layout) HasExperts() bool { return len(l.routed) > 0 }
 
 // Experts returns the number of experts in each layer that has any.
 func (l *Layout) Experts() int { return l.rules.Experts }

@@ -168,7 +168,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 	for want, err := range map[string]error{
 		"does not begin with":     publish(file([]byte("<html>not found</html>")), Options{}),
 		"download unfinished":     publish(file(whole[:len(whole)-100]), Options{}),
-		"has no experts":          publish(file(bytes.ReplaceAll(whole, []byte("_exps."), []byte("_else."))), Options{}),
+		"has no experts":          publish(file([]byte(strings.NewReplacer("_exps.", "_else.", "_embd.", "_else.").Replace(string(whole)))), Options{}),
 		"the path names a folder": publish(t.TempDir(), Options{}),
 		"cannot name a model":     publish(good, Options{Name: "two\nlines"}),
 		"256 chunks of 10 bytes":  publish(good, Options{ChunkBytes: 10}),

@@ -35,7 +35,8 @@ func (l *library) checkInterface() error {
 	context := l.contextDefaults()
 	hasUsualSizes := context.contextTokens == 512 && context.batchTokens == 2048 && context.threads == 4 && context.batchThreads == 4
 	hasUsualCache := context.keyType == gguf.F16 && context.valueType == gguf.F16 && context.opOffload
-	if !hasUsualSizes || !hasUsualCache {
+	hasUsualOutput := context.pooling == -1 && !context.embeddings
+	if !hasUsualSizes || !hasUsualCache || !hasUsualOutput {
 		return errors.New("its struct llama_context_params has other fields or defaults")
 	}
 	return nil

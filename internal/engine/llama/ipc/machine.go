@@ -20,6 +20,9 @@ func (s Settings) ThreadsFor(denseBytes int64, cpus int) int {
 	return cmp.Or(s.Threads, max(min(cpus/2, maxThreads, int(denseBytes/bytesForAThread)), 1))
 }
 
+// TheCPU is the device of a child that uses no GPU.
+const TheCPU = "the CPU"
+
 // UsableRAM returns how much of a machine's RAM this process may have, which is less in some containers.
 func UsableRAM(totalBytes int64) int64 {
 	if limit, err := memlimit.FromCgroup(); err == nil {

@@ -31,6 +31,7 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 		"DELETE /api/delete": s.remove,
 		"POST /api/chat":     s.chat,
 		"POST /api/generate": s.generate,
+		"POST /api/embed":    s.embed,
 		"/api/":              unknown,
 	} {
 		mux.Handle(pattern, api.Dialect(Error).Handler(serve))
@@ -42,7 +43,7 @@ func Error(f *api.Failure) any { return api.Object{"error": f.Error()} }
 
 func unknown(c *api.Conn) error {
 	return api.Fail(http.StatusNotFound, "unknown_url",
-		"Kestrel does not support %s %.100s; it can only list, pull, delete and chat with the swarm's models", c.Request.Method, c.Request.URL.Path)
+		"Kestrel does not support %s %.100s; it can only list, pull, delete and run the swarm's models", c.Request.Method, c.Request.URL.Path)
 }
 
 type server struct{ backend api.Backend }

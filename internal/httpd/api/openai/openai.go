@@ -17,6 +17,8 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 		"POST /v1/chat/completions": s.chat,
 		"POST /v1/completions":      s.complete,
 		"POST /v1/responses":        s.respond,
+		"POST /v1/embeddings":       s.embed,
+		"POST /v1/rerank":           s.rerank,
 		"POST /tokenize":            s.tokenize,
 		"/v1/":                      unknown,
 	} {

@@ -1,0 +1,157 @@
+//go:build (linux || darwin || windows) && (amd64 || arm64)
+
+package child
+
+// This file computes embeddings and the scores of a reranker. Each text has passes of its own, so its vector never depends on
+// the others in its request. See journal/dense-models-and-embeddings.md.
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+	"unsafe"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+)
+
+// spareTokens is how many of the last tokens of a text's beginning may differ from those of the whole text.
+const spareTokens = 64
+
+// planVectors adjusts the plan of a model that computes vectors. Only one that reads from left to right, and keeps its last
+// token's state, can take a text in several batches.
+func (m *model) planVectors() {
+	arch, _ := m.metadata.String(gguf.KeyArchitecture)
+	isCausal := m.metadata.Value(arch+".attention.causal") != false
+	usesLast := m.pooling == gguf.LastPooling || m.pooling == gguf.RankPooling
+	m.contextTokens = cmp.Or(m.Settings.ContextTokens, min(m.contextTokens, minContextTokens))
+	if trained, ok := m.metadata.Int(arch + ".context_length"); ok {
+		// Such a model may have a table of positions, and llama.cpp aborts beyond its end.
+		m.contextTokens = min(m.contextTokens, int(trained))
+	}
+	m.batchTokens = m.contextTokens
+	if isCausal && usesLast {
+		m.batchTokens = min(smallBatchTokens, m.contextTokens)
+	}
+}
+
+// vectors sends the parent a vector for each of the texts.
+func (m *model) vectors(texts engine.Texts, p *parent) (done ipc.Done, err error) {
+	// All are tokenized first, so that one which is too long fails the request at once.
+	inputs, err := aside(p, bounds{time: prepareTime}, func(interrupted func() error) ([][]token, error) { return m.inputsOf(texts, interrupted) })
+	if err != nil {
+		return done, err
+	}
+	s, err := m.takeSlot(p)
+	if err != nil {
+		return done, err
+	}
+	defer s.release()
+	for _, input := range inputs {
+		values, err := s.vectorOf(input)
+		if err != nil {
+			return done, err
+		}
+		done.Result.PromptTokens += len(input)
+		p.emit([]engine.Piece{{Vector: &engine.Vector{Values: values}}})
+	}
+	return done, nil
+}
+
+func (s *slot) vectorOf(input []token) ([]float32, error) {
+	s.kv.forget()
+	for part := range slices.Chunk(input, s.batchTokens) {
+		s.yield()
+		if s.cancelled() {
+			return nil, errCancelled
+		}
+		if err := s.evaluate(part); err != nil {
+			return nil, err
+		}
+	}
+	first := s.pooled(s.context, 0)
+	if first == nil {
+		return nil, s.failure("compute a text's vector")
+	}
+	width := s.outputWidth(s.handle)
+	if s.pooling == gguf.RankPooling {
+		width = 1
+	}
+	values := slices.Clone(unsafe.Slice(first, width))
+	if slices.ContainsFunc(values, func(v float32) bool { return math.IsNaN(float64(v)) || math.IsInf(float64(v), 0) }) {
+		return nil, ipc.ErrNotNumbers
+	}
+	return values, nil
+}
+
+// inputsOf returns the tokens that the model reads for each of the texts.
+func (m *model) inputsOf(texts engine.Texts, interrupted func() error) (inputs [][]token, _ error) {
+	for i, text := range texts.Inputs {
+		before, body, after, err := m.frame(texts.Query, text, interrupted)
+		if err != nil {
+			return nil, err
+		}
+		room := m.contextTokens - len(before) - len(after)
+		if len(body) > room && (!texts.Truncate || room <= 0) {
+			return nil, engine.Refuse("the text at index %d is too long: this model reads at most %d tokens at a time, counting any query; divide it", i, m.contextTokens)
+		}
+		input := slices.Concat(before, body[:min(len(body), room)], after)
+		if len(input) == 0 {
+			return nil, engine.Refuse("the text at index %d is empty", i)
+		}
+		inputs = append(inputs, input)
+	}
+	return inputs, nil
+}
+
+// frame returns the tokens of a text, and those that the model wants around them, which include any query.
+func (m *model) frame(query, text string, interrupted func() error) (before, body, after []token, err error) {
+	v := m.words
+	if template, ok := m.metadata.String("tokenizer.chat_template.rerank"); ok && query != "" {
+		body, err = v.beginningOf(strings.NewReplacer("{query}", query, "{document}", text).Replace(template), m.contextTokens, interrupted)
+		return nil, body, nil, err
+	}
+	if m.wantsBOS(v.handle) {
+		before = []token{m.bos(v.handle)}
+	}
+	// llama.cpp says what ends a text only by tokenizing one.
+	around := sized(2, func(out []token) int32 { return m.tokenize(v.handle, "", 0, &out[0], int32(len(out)), true, false) })
+	after = around[min(len(before), len(around)):]
+	if query != "" {
+		asked, err := v.beginningOf(query, m.contextTokens, interrupted)
+		if err != nil {
+			return nil, nil, nil, err
+		}
+		before = slices.Concat(before, asked, m.separator())
+	}
+	body, err = v.beginningOf(text, m.contextTokens, interrupted)
+	return before, body, after, err
+}
+
+// separator returns the tokens that a reranker wants between a query and a text.
+func (m *model) separator() (tokens []token) {
+	vocab := m.words.handle
+	if end := m.eos(vocab); m.wantsEOS(vocab) {
+		if end < 0 {
+			end = m.sep(vocab)
+		}
+		tokens = append(tokens, end)
+	}
+	if m.wantsSEP(vocab) {
+		tokens = append(tokens, m.sep(vocab))
+	}
+	return tokens
+}
+
+// beginningOf returns the tokens of a text, or else more than maxTokens of its first ones. It reads little more than it must.
+func (v vocabulary) beginningOf(text string, maxTokens int, interrupted func() error) ([]token, error) {
+	for bytes := countedPartBytes; ; bytes *= 2 {
+		part := text[:runeStart(text, bytes)]
+		tokens, err := v.splitWhole(part, interrupted)
+		if err != nil || len(part) == len(text) || len(tokens) > maxTokens+spareTokens {
+			return tokens, err
+		}
+	}
+}

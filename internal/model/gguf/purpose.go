@@ -1,0 +1,55 @@
+package gguf
+
+import "slices"
+
+// Purpose says what a model computes.
+type Purpose string
+
+// These are the purposes that a model can have.
+const (
+	Chat      Purpose = ""
+	Embedding Purpose = "embedding"
+	Reranking Purpose = "reranking"
+)
+
+// Pooling says how the states of a text's tokens become one vector. Its values are those of llama.cpp's llama_pooling_type.
+type Pooling int32
+
+// These are the kinds of pooling that need telling apart. The others are the mean, and the first token's state.
+const (
+	NoPooling   Pooling = 0
+	LastPooling Pooling = 3
+	RankPooling Pooling = 4
+)
+
+// TokenEmbeddings is the name of the tensor that has a row for each token. Every language model has it.
+const TokenEmbeddings = "token_embd.weight"
+
+// PoolingOf returns how a model pools. llama.cpp's converter states none for some rerankers, but those have a classifier.
+func PoolingOf(metadata Metadata, tensors []Tensor) Pooling {
+	if slices.ContainsFunc(tensors, func(t Tensor) bool { return t.Name == "cls.weight" || t.Name == "cls.output.weight" }) {
+		return RankPooling
+	}
+	architecture, _ := metadata.String(KeyArchitecture)
+	stated, _ := metadata.Int(architecture + ".pooling_type")
+	return Pooling(max(stated, 0))
+}
+
+// Purpose returns the purpose of a model that pools in this way.
+func (p Pooling) Purpose() Purpose {
+	switch p {
+	case NoPooling:
+		return Chat
+	case RankPooling:
+		return Reranking
+	}
+	return Embedding
+}
+
+// Tensors returns the tensors of all the model's files.
+func (m Model) Tensors() (tensors []Tensor) {
+	for _, f := range m {
+		tensors = append(tensors, f.Tensors...)
+	}
+	return tensors
+}
