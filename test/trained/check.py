@@ -1,0 +1,62 @@
+"""Drives the trained models at $KESTREL_URL with the vendors' packages, and compares them with the answers in the file $EXPECTED."""
+import json
+import os
+import pathlib
+import unittest
+
+import anthropic
+import ollama
+import openai
+import pydantic
+
+URL = os.environ["KESTREL_URL"]
+EXPECTED = json.loads(pathlib.Path(os.environ["EXPECTED"]).read_text())
+OPENAI = openai.OpenAI(base_url=f"{URL}/v1", api_key="any", max_retries=0)
+ANTHROPIC = anthropic.Anthropic(base_url=URL, api_key="any", max_retries=0)
+OLLAMA = ollama.Client(URL)
+# Builds of llama.cpp round differently.
+TOLERANCE = 0.002
+
+
+class TrainedModels(unittest.TestCase):
+    def test_tokens_are_those_of_transformers(self):
+        for text, tokens in zip(EXPECTED["texts"], EXPECTED["tokens"], strict=True):
+            self.assertEqual(OPENAI.post(f"{URL}/tokenize", body={"model": "granite", "content": text}, cast_to=object)["tokens"], tokens)
+
+    def test_each_api_replies_as_llama_server_does(self):
+        for chat in EXPECTED["chats"]:
+            messages, want = chat["messages"], (chat["reply"], chat["prompt_tokens"])
+            completion = OPENAI.chat.completions.create(model="granite", messages=messages, temperature=0)
+            self.assertEqual((completion.choices[0].message.content, completion.usage.prompt_tokens), want)
+            response = OPENAI.responses.create(model="granite", input=messages, temperature=0)
+            self.assertEqual((response.output_text, response.usage.input_tokens), want)
+            with ANTHROPIC.messages.stream(model="granite", system=messages[0]["content"], messages=messages[1:], max_tokens=50, extra_body={"temperature": 0}) as stream:
+                self.assertEqual(stream.get_final_text(), chat["reply"])
+            self.assertEqual(OLLAMA.chat("granite", messages, options={"temperature": 0}).message.content, chat["reply"])
+
+    def test_a_schema_is_obeyed(self):
+        class Capital(pydantic.BaseModel):
+            city: str
+
+        answer = OPENAI.chat.completions.parse(model="granite", messages=EXPECTED["chats"][0]["messages"], response_format=Capital, temperature=0)
+        self.assertEqual(answer.choices[0].message.parsed, Capital(city="Paris"))
+
+    def test_embeddings_are_those_of_llama_server(self):
+        vectors = [entry.embedding for entry in OPENAI.embeddings.create(model="embedder", input=EXPECTED["texts"]).data]
+        for got in vectors, OLLAMA.embed("embedder:latest", EXPECTED["texts"]).embeddings:
+            for ours, theirs in zip(got, EXPECTED["embeddings"], strict=True):
+                self.assertLess(max(abs(a - b) for a, b in zip(ours, theirs, strict=True)), TOLERANCE)
+
+    def test_only_ollama_cuts_a_long_text(self):
+        self.assertEqual(OLLAMA.embed("embedder", "word " * 600).prompt_eval_count, 512)
+        with self.assertRaisesRegex(openai.BadRequestError, "at most 512 tokens"):
+            OPENAI.embeddings.create(model="embedder", input="word " * 600)
+
+    def test_scores_are_those_of_llama_server(self):
+        results = OPENAI.post("/rerank", body={"model": "reranker", **EXPECTED["ranking"]}, cast_to=object)["results"]
+        for ours, theirs in zip(results, EXPECTED["scores"], strict=True):
+            self.assertEqual(ours["index"], theirs["index"])
+            self.assertAlmostEqual(ours["relevance_score"], theirs["relevance_score"], delta=TOLERANCE)
+
+
+unittest.main()
