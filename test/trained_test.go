@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 )
 
@@ -15,12 +16,7 @@ import (
 // with the whole file, llama-server and Python's transformers. scripts/install-trained-models.sh prepares them.
 func TestTrainedModels(t *testing.T) {
 	t.Parallel()
-	home, err := os.UserHomeDir()
-	check(t, err)
-	dir := filepath.Join(home, ".cache", "kestrel-tests", "trained")
-	if _, err := os.Stat(filepath.Join(dir, "recipe")); err != nil {
-		t.Skip("the trained models are not installed; make test installs them if Hugging Face is in reach")
-	}
+	dir := llamatest.Trained(t, "")
 	addr, err := loopback.FreeAddr()
 	check(t, err)
 	s := emptySwarm(newMachine(t), addr)

@@ -28,7 +28,7 @@ type distantWeights struct {
 	foreseen int
 }
 
-func newDistantWeights(t *testing.T, path string, patience int) *distantWeights {
+func newDistantWeights(t testing.TB, path string, patience int) *distantWeights {
 	return &distantWeights{
 		localWeights: openWeights(t, path), patience: patience,
 		calls: map[int]int{}, acquired: map[int]bool{}, guessed: map[int]bool{},
