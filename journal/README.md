@@ -98,6 +98,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [cheap-audits](cheap-audits.md): Cheap audits, and finding rot.
 - [whom-to-trust](whom-to-trust.md): Why a deletion needs an anchor, and no spare copy is evicted until the operator says whom to trust.
 - [retired-versions](retired-versions.md): How a catalogue says what has been withdrawn.
+- [age-deletes-nothing](age-deletes-nothing.md): Only `discard` or an owner's force gives up a last copy.
 - [damaged-files](damaged-files.md): What a donor does with a file that fails its check.
 - [off-the-seed](off-the-seed.md): Getting a new model off its seed at the speed of its uplink.
 - [what-is-kept](what-is-kept.md): one pure package makes every permit to delete. It did not shorten the code.

@@ -15,7 +15,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [closing-answer-token-stays-in-the-content](closing-answer-token-stays-in-the-content.md): The token `</answer>` stays in the content if words follow it.
 - [cut-doubtful-quotation-makes-the-call](cut-doubtful-quotation-makes-the-call.md): A limit that cuts a quotation with a doubtful opening makes its call.
 - [donor-moved-before-the-upgrade-stays-idle](donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
-- [donors-forced-together-lose-a-retired-version](donors-forced-together-lose-a-retired-version.md): Donors that are forced a second apart lose half of a retired version that would have fitted.
 - [new-swarm-never-evicts-inherited-copies](new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [refused-change-from-a-spare-stops-a-model](refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model until `catch-up`.
 - [refused-change-stops-a-model-at-the-second-tracker](refused-change-stops-a-model-at-the-second-tracker.md): A change that the swarm has refused stops a model at the second tracker.
@@ -372,6 +371,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [donor-with-one-connection-serves-nobody](donor-with-one-connection-serves-nobody.md): Donors at `max-connections 1` served hardly anybody.
 - [donors-churn-beside-full-mirrors](donors-churn-beside-full-mirrors.md): Beside full mirrors, donors evicted and fetched the same slices for ever.
 - [donors-first-stream-is-silent](donors-first-stream-is-silent.md): A donor's first streams gave no sign of life while its chatter started.
+- [donors-forced-together-lose-a-retired-version](donors-forced-together-lose-a-retired-version.md): Donors that are forced a second apart lose half of a retired version that would have fitted.
 - [donors-forced-together-lose-slices](donors-forced-together-lose-slices.md): Donors that were forced to shrink at about the same time lost slices that would have fitted.
 - [donors-listen-moves-the-host](donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
 - [donors-of-one-network-forced-together-lose-slices](donors-of-one-network-forced-together-lose-slices.md): Donors of one network that are forced together use up each other's allowance, take minutes, and lose slices.
@@ -1254,6 +1254,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [web-backoff-outlasts-patience](web-backoff-outlasts-patience.md): After a web server had answered 503 for 45 s, a chat failed although the server was back.
 - [web-overhead-escapes-the-caps](web-overhead-escapes-the-caps.md): Handshakes with a web server, and answers that were not read, escaped `max-download` and `monthly-cap`.
 - [web-search-is-ignored](web-search-is-ignored.md): `web_search_options: {}` was accepted and ignored.
+- [week-deletes-a-replaced-versions-last-copies](week-deletes-a-replaced-versions-last-copies.md): A week after `publish`, donors with ample room deleted every copy of the earlier version.
 - [withdrawal-in-a-pause-is-not-sent](withdrawal-in-a-pause-is-not-sent.md): A withdrawal did not reach a second tracker while the seed was paused.
 - [withdrawal-revives-replaced-version](withdrawal-revives-replaced-version.md): After a withdrawal, a version that had been replaced answered to the bare name.
 - [withdrawn-copies-block-later-leavers](withdrawn-copies-block-later-leavers.md): After a withdrawal, `leave` found no other copy of slices that running donors held.
