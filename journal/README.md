@@ -2,7 +2,7 @@
 
 Each page opens with one decision, and says whether that still stands. Then come the problem, the options with their numbers, and the
 guesses that were wrong. The rest of a page is true of the commit that it was written for.
-[The design](../docs/design.md) describes the system as it is now. Bugs have [an index of their own](bugs/README.md).
+[The design](../docs/design.md) describes the system as it is now. Bugs have [an index of their own](bugs/README.md), and so do [the leads](leads.md) that nobody has yet shown.
 
 ## Read these first
 
@@ -148,6 +148,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [export-destinations](export-destinations.md): Which files an export may replace.
 - [deleting-for-room](deleting-for-room.md): When a deletion frees nothing.
 - [gaps-in-the-record](gaps-in-the-record.md): Conversations that the record of replies has missed.
+- [coding-tools](coding-tools.md): What the chat APIs accept from coding tools.
 
 ## Engines
 
@@ -189,6 +190,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [the-main-job-in-the-lab](the-main-job-in-the-lab.md): The long scenarios beside 9144a3cb and their bars, and what is left of the wait.
 - [the-simulation-against-the-lab](the-simulation-against-the-lab.md): The short scenarios beside 9144a3cb, with deaths at the peak.
 - [what-the-fixes-cost](what-the-fixes-cost.md): What the fixes since 82c33128 cost a pull and a reply.
+- [simulation-on-all-cores](simulation-on-all-cores.md): The simulation runs on all cores.
+- [simulated-rate-error](simulated-rate-error.md): Simulated nodes are wrong about their uplinks.
 
 ## Testing
 

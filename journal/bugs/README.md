@@ -12,8 +12,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [9.24-pull-hung-once](9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
 - [chat-and-export-starve-each-other-under-a-cap](chat-and-export-starve-each-other-under-a-cap.md): Under `max-download`, a chat and an export in a small cache starve each other for ever.
 - [chat-that-waits-out-an-outage-gets-a-replaced-version](chat-that-waits-out-an-outage-gets-a-replaced-version.md): A new conversation that waits out an outage downloads the replaced version, and is answered by it.
-- [closing-answer-token-stays-in-the-content](closing-answer-token-stays-in-the-content.md): The token `</answer>` stays in the content if words follow it.
-- [cut-doubtful-quotation-makes-the-call](cut-doubtful-quotation-makes-the-call.md): A limit that cuts a quotation with a doubtful opening makes its call.
 - [donor-moved-before-the-upgrade-stays-idle](donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
 - [new-swarm-never-evicts-inherited-copies](new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [refused-change-from-a-spare-stops-a-model](refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model until `catch-up`.
@@ -24,9 +22,23 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [wiped-chatter-calls-a-current-version-unpublished](wiped-chatter-calls-a-current-version-unpublished.md): During a short outage, a chatter with an empty or old disk says that the current version is no longer published.
 - [wiped-chatter-changes-a-conversations-version](wiped-chatter-changes-a-conversations-version.md): After a chatter loses its disk, an API conversation goes on with another version.
 
+## Inherent
+
+- [9.17-dials-at-third-parties](9.17-dials-at-third-parties.md): A member can aim a few QUIC handshakes at a third party's IPv6 address, and a lying downloader can fill a router's buffer.
+- [9.18-housemate-behind-a-shallow-buffer](9.18-housemate-behind-a-shallow-buffer.md): Behind a router with a shallow buffer, a housemate's upload gets less of the link than it should.
+- [9.19-documents-contradict-each-other](9.19-documents-contradict-each-other.md): Some promises have conditions that the project had not set out to make.
+- [9.3-rotten-copy-counts-until-read](9.3-rotten-copy-counts-until-read.md): A donor's rotten or deleted copy counts until it is read.
+- [9.5-enrolled-liar-is-one-false-copy](9.5-enrolled-liar-is-one-false-copy.md): An enrolled donor that lies is one false copy.
+- [closing-answer-token-stays-in-the-content](closing-answer-token-stays-in-the-content.md): The token `</answer>` stays in the content if words follow it.
+- [donors-forced-together-lose-a-retired-version](donors-forced-together-lose-a-retired-version.md): Donors that are forced a second apart lose half of a retired version that would have fitted.
+
 ## Fixed
 
 - [1.1-leave-after-another-swarm](1.1-leave-after-another-swarm.md): After a chat in another swarm, `leave` deleted the first swarm's last copies.
+- [1.10-withdrawn-model-displaced-by-surplus](1.10-withdrawn-model-displaced-by-surplus.md): A withdrawn model's last copies were deleted to make a fifth copy of another.
+- [1.11-paused-tracker-counts-dead-donors](1.11-paused-tracker-counts-dead-donors.md): After a pause, a tracker counted dead donors, and `status` said "ready to announce".
+- [1.12-status-shows-another-swarm](1.12-status-shows-another-swarm.md): `kestrel status` told an operator of another swarm's copies.
+- [1.13-any-change-clears-damage-alarm](1.13-any-change-clears-damage-alarm.md): Any change of the catalogue made the seed forget the damage that it had found.
 - [1.2-seed-vouches-for-a-deleted-file](1.2-seed-vouches-for-a-deleted-file.md): A seed whose file was deleted went on vouching for it, so donors deleted the last copies.
 - [1.3-proofs-from-deleted-files](1.3-proofs-from-deleted-files.md): A donor proved deleted slices from files that it still had open.
 - [1.4-two-donors-shed-the-last-two-copies](1.4-two-donors-shed-the-last-two-copies.md): Two donors that lowered their caps seconds apart deleted both of the last two copies.
@@ -35,169 +47,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [1.7-tracker-counts-deleted-copies](1.7-tracker-counts-deleted-copies.md): A tracker that slept through a model's replacement and return counted deleted copies, and then suspected every donor for good.
 - [1.8-strangers-have-copies-evicted](1.8-strangers-have-copies-evicted.md): Where nobody was enrolled, strangers with no disk had real copies deleted.
 - [1.9-restart-sheds-live-copies-first](1.9-restart-sheds-live-copies-first.md): A donor that started with a lower cap deleted a live model's copies, and kept a withdrawn one's.
-- [1.10-withdrawn-model-displaced-by-surplus](1.10-withdrawn-model-displaced-by-surplus.md): A withdrawn model's last copies were deleted to make a fifth copy of another.
-- [1.11-paused-tracker-counts-dead-donors](1.11-paused-tracker-counts-dead-donors.md): After a pause, a tracker counted dead donors, and `status` said "ready to announce".
-- [1.12-status-shows-another-swarm](1.12-status-shows-another-swarm.md): `kestrel status` told an operator of another swarm's copies.
-- [1.13-any-change-clears-damage-alarm](1.13-any-change-clears-damage-alarm.md): Any change of the catalogue made the seed forget the damage that it had found.
-- [2.1-small-cache-wipes](2.1-small-cache-wipes.md): A cache that was refused as too small deleted every cached weight.
-- [2.2-unplugged-import-forgotten](2.2-unplugged-import-forgotten.md): One command while an imported model's drive was unplugged lost a retired model for good.
-- [2.3-pull-trusts-names](2.3-pull-trusts-names.md): `pull --all` and `import --copy` reported 100% of an empty or damaged store.
-- [2.4-import-not-kept](2.4-import-not-kept.md): `import` recorded nothing for slices that were in the cache.
-- [2.5-older-import-erases-newer](2.5-older-import-erases-newer.md): A start with an old import's file present erased a newer import of the same model.
-- [2.6-export-rm-import-retired](2.6-export-rm-import-retired.md): Exporting, removing and importing a retired model destroyed it.
-- [2.7-export-evicts-and-fails](2.7-export-evicts-and-fails.md): `export` ignored the headroom, evicted every other model, and then failed.
-- [2.8-import-copy-skips-room-check](2.8-import-copy-skips-room-check.md): `import --copy` of a model that was imported in place skipped the check for room.
-- [2.9-background-pulls-evict](2.9-background-pulls-evict.md): Two background pulls that did not fit together evicted an earlier model.
-- [2.10-prune-deletes-other-swarm](2.10-prune-deletes-other-swarm.md): `rm --withdrawn` deleted another swarm's models if that swarm's catalogue was damaged.
-- [2.11-damaged-catalogue-loses-old-version](2.11-damaged-catalogue-loses-old-version.md): Fetching a damaged catalogue again deleted the manifest of a model that had been retired meanwhile.
-- [2.12-pull-manifest-unsaved](2.12-pull-manifest-unsaved.md): On a disk that had been full, `pull --all` succeeded without saving the manifest.
-- [2.13-second-upgrade-hides-library](2.13-second-upgrade-hides-library.md): Upgrading again after going back hid every model that a volunteer had got in between.
-- [2.14-stale-invite-displaces](2.14-stale-invite-displaces.md): `kestrel join` with a revoked invite overwrote the named invite that worked.
-- [2.15-two-tabs-lose-a-reply](2.15-two-tabs-lose-a-reply.md): With one conversation open in two tabs, a saved reply was overwritten with nothing.
-- [2.16-turn-not-kept](2.16-turn-not-kept.md): A turn that worked and fitted the cache was not kept for offline use.
-- [2.17-prefetch-evicts-the-turn](2.17-prefetch-evicts-the-turn.md): A turn lost slices to its own prefetching.
-- [2.18-silent-rot-fails-offline](2.18-silent-rot-fails-offline.md): Silent rot under a loaded model failed the offline repeat of a large turn.
-- [2.19-donated-model-not-offline](2.19-donated-model-not-offline.md): A model that the machine held as a donor ran offline only while `donate` was running.
-- [2.20-config-loses-settings](2.20-config-loses-settings.md): Commands that changed settings at the same moment overwrote each other.
-- [2.21-import-odd-path](2.21-import-odd-path.md): An import from a path that was not UTF-8 was forgotten.
-- [2.22-closed-tab-loses-reply](2.22-closed-tab-loses-reply.md): A page that was opened again never picked up the reply that had gone on without it.
-- [2.23-retry-loses-reply](2.23-retry-loses-reply.md): A Retry that failed left no reply at all.
-- [3.1-init-overwrites-root-key](3.1-init-overwrites-root-key.md): With the catalogue missing, `share` and `init` wrote over the root key.
-- [3.2-restored-host-forks-silently](3.2-restored-host-forks-silently.md): A restored host split the swarm between two catalogues of one version, and nothing said so.
-- [3.3-early-change-undoes-a-ban](3.3-early-change-undoes-a-ban.md): Changes signed in a restored folder undid newer ones.
-- [3.4-stolen-rotation-restores-old-trackers](3.4-stolen-rotation-restores-old-trackers.md): `rotate-key --stolen` in a restored folder sent the swarm to a tracker that had been removed.
-- [3.5-concurrent-trackers-lose-a-change](3.5-concurrent-trackers-lose-a-change.md): Two `kestrel trackers` commands at once both succeeded, and one undid the other.
-- [3.6-file-changed-during-sample-chats](3.6-file-changed-during-sample-chats.md): A file that was replaced during the sample chats was signed all the same.
-- [3.7-mixture-is-signed](3.7-mixture-is-signed.md): `publish` signed a mixture of two files when one was written over the other and the time was kept.
-- [3.8-stolen-seed-key-stays-admitted](3.8-stolen-seed-key-stays-admitted.md): Whoever had ever had a seed's key was in the swarm for good.
-- [3.9-restored-folder-cannot-revoke](3.9-restored-folder-cannot-revoke.md): After a restore, an invite that was made since the backup could never be revoked.
-- [3.10-donor-hears-chatter-does-not](3.10-donor-hears-chatter-does-not.md): A machine's chatter did not know what its donor had heard.
-- [3.11-theft-misses-earlier-keys](3.11-theft-misses-earlier-keys.md): `rotate-key --stolen` did not disown what an earlier key had signed.
-- [3.12-damaged-catalogue-forgets-theft](3.12-damaged-catalogue-forgets-theft.md): One rotten byte in a saved catalogue made a thief's model answer to its bare name again.
-- [3.13-failed-publish-moves-the-seed](3.13-failed-publish-moves-the-seed.md): A `publish` that failed had already pointed the live model at another file.
-- [3.14-publish-beside-withdraw](3.14-publish-beside-withdraw.md): `publish` beside a `withdraw` listed a model without its chunks' hashes.
-- [3.15-path-not-utf8](3.15-path-not-utf8.md): `publish` of a path that is not UTF-8 recorded another path.
-- [3.16-share-before-router](3.16-share-before-router.md): `share` signed its LAN address over the public one when it started before the router.
-- [3.17-refused-start-has-signed](3.17-refused-start-has-signed.md): `share` and `seed --advertise` signed a new address, and then refused to run.
-- [3.18-withdraw-forgets-description](3.18-withdraw-forgets-description.md): `withdraw` and then `publish` lost what `describe` had set.
-- [3.19-seed-list-fills-up](3.19-seed-list-fills-up.md): Each key that a seed lost left a dead id in the catalogue.
-- [3.20-restore-without-empty-folder](3.20-restore-without-empty-folder.md): A restored `operator/` without its empty `models/` could publish nothing.
-- [3.21-republishing-changes-the-model](3.21-republishing-changes-the-model.md): Publishing again a real model that 55b2be3 had published made a new version.
-- [3.22-edited-files-record](3.22-edited-files-record.md): A running seed did not notice that `models/HASH.files` named a good copy.
-- [4.1-another-swarm-answers](4.1-another-swarm-answers.md): While `serve --join B` ran, commands meant for swarm A silently acted on B.
-- [4.2-stopped-reply-changes-version](4.2-stopped-reply-changes-version.md): After a stopped reply, a conversation went on with other weights.
-- [4.3-same-opening-changes-version](4.3-same-opening-changes-version.md): A conversation moved to other weights when another opened alike.
-- [4.4-restart-changes-version](4.4-restart-changes-version.md): After `serve` restarted, a conversation went on with new weights.
-- [4.5-paused-node-falls-back](4.5-paused-node-falls-back.md): On a paused node, a request that the newest version refused was answered by a replaced one.
-- [4.6-forged-link-freezes](4.6-forged-link-freezes.md): One forged link made a machine ignore every later catalogue.
-- [4.7-temperature-0-not-greedy](4.7-temperature-0-not-greedy.md): At temperature 0 the API applied a repeat penalty from the model's file.
-- [4.8-broken-model-answers](4.8-broken-model-answers.md): The swarm answered with a model that llama.cpp's own loader refuses.
-- [4.9-run-hides-cut-off-reply](4.9-run-hides-cut-off-reply.md): A reply that filled the context ended in mid-sentence with exit status 0.
-- [4.10-stop-sends-no-error](4.10-stop-sends-no-error.md): When `serve` stopped, half a streamed reply passed for a whole one behind nginx.
-- [4.11-failure-looks-complete](4.11-failure-looks-complete.md): Behind nginx, an unstreamed chat that failed after 90 s was a well-formed 200.
-- [4.12-typed-marks-are-lost](4.12-typed-marks-are-lost.md): Typed Hindi, Thai or Persian reached the model with its marks torn off.
-- [4.13-page-drops-text-after-tag](4.13-page-drops-text-after-tag.md): Once a reply had named a tag such as `<code>`, the page hid later text.
-- [4.14-page-hides-retired-version](4.14-page-hides-retired-version.md): The chat page did not say that a reply came from a replaced version.
-- [4.15-export-old-version-silently](4.15-export-old-version-silently.md): `export` wrote a replaced version without saying so.
-- [4.16-date-changes-the-reply](4.16-date-changes-the-reply.md): The same request got another reply on another day.
-- [4.17-run-ignores-context](4.17-run-ignores-context.md): Under `serve`, `run --context N` gave another reply than the full file with the same flag.
-- [5.1-required-call-quotes-strings](5.1-required-call-quotes-strings.md): In a required call, an optional string arrived with a second pair of quotes.
-- [5.2-call-or-text-dropped](5.2-call-or-text-dropped.md): An unreadable call, and text after a call, vanished if the reply had one readable call.
-- [5.3-strings-become-numbers](5.3-strings-become-numbers.md): A string argument became a number or null when its type was behind a reference.
-- [5.4-later-system-message](5.4-later-system-message.md): A system message in the middle of a conversation never reached some models.
-- [5.5-tool-results-mispaired](5.5-tool-results-mispaired.md): Tool results were paired with calls by position.
-- [5.6-grammar-cuts-values](5.6-grammar-cuts-values.md): A schema's grammar cut valid values short.
-- [5.7-required-call-ignores-schema](5.7-required-call-ignores-schema.md): A required call ignored most of its schema in families that write arguments between tags.
-- [5.8-schema-keywords-ignored](5.8-schema-keywords-ignored.md): Several keywords of JSON Schema were neither enforced nor refused.
-- [5.9-strict-tools-ignored](5.9-strict-tools-ignored.md): A tool's `strict` was accepted and ignored.
-- [5.10-call-of-unoffered-tool](5.10-call-of-unoffered-tool.md): The client got a call of a tool that it had not offered.
-- [5.11-content-broken-at-mark](5.11-content-broken-at-mark.md): Text that only looked like the opening of a call was changed.
-- [5.12-markup-reaches-content](5.12-markup-reaches-content.md): An unreadable call, and an unknown family's reasoning, reached the client as content.
-- [5.13-oneof-is-anyof](5.13-oneof-is-anyof.md): A reply could match two alternatives of `oneOf`.
-- [5.14-parameter-named-items](5.14-parameter-named-items.md): A tool with a parameter named `items` could not be used.
-- [6.1-long-certificates](6.1-long-certificates.md): Any stranger could run a node out of memory with long TLS certificates.
-- [6.2-no-invite-needed](6.2-no-invite-needed.md): Somebody who only found the port of `kestrel share` could rebuild its link.
-- [6.3-tiny-quic-frames](6.3-tiny-quic-frames.md): One-byte QUIC frames cost a node 200 times their window.
-- [6.4-unread-chunks](6.4-unread-chunks.md): A member who asked for chunks and read nothing held 3 MB of the seed's memory with each connection.
-- [6.5-unread-answers](6.5-unread-answers.md): A member who read no answers held 45 MB of a tracker's memory with each connection.
-- [6.6-long-frames](6.6-long-frames.md): A connection to a tracker could hold an unfinished message of 16 MiB.
-- [6.7-retired-connection-ids](6.7-retired-connection-ids.md): Retired QUIC connection ids held megabytes of the seed's memory for each connection.
-- [6.8-private-slices-advertised](6.8-private-slices-advertised.md): Slices that a private chat fetched again were advertised at the next start.
-- [6.9-history-while-private](6.9-history-while-private.md): A private machine wrote what was typed into `history`.
-- [6.10-false-seeds](6.10-false-seeds.md): Idle names that called themselves seeds kept a tracker from getting a new manifest.
-- [6.11-same-hash-other-size](6.11-same-hash-other-size.md): A manifest that listed a real slice's hash with another size made its holders panic at an audit.
-- [6.12-ui-reply-crashes-serve](6.12-ui-reply-crashes-serve.md): One request to `/ui/replies` made `serve` exit with a panic.
-- [6.13-item-references](6.13-item-references.md): Two requests to `/v1/responses` made `serve` run out of memory.
-- [6.14-web-source-reaches-lan](6.14-web-source-reaches-lan.md): An operator could have volunteers send requests into their own networks, by naming a tracker on loopback.
-- [6.15-junk-uses-the-monthly-cap](6.15-junk-uses-the-monthly-cap.md): Junk from a stranger used up a volunteer's monthly cap.
-- [6.16-zones-aim-dials](6.16-zones-aim-dials.md): A member could aim a volunteer's dials at the volunteer's own IPv6 network.
-- [7.1-manifest-thrown-away](7.1-manifest-thrown-away.md): A manifest that took over 15 s to arrive was thrown away and asked for again.
-- [7.2-full-disks-report-free-room](7.2-full-disks-report-free-room.md): Donors whose real disks were full reported their caps as free room.
-- [7.3-new-model-blocks-repair](7.3-new-model-blocks-repair.md): While a large new model trickled from the seed, no other model was repaired.
-- [7.4-dead-web-server-starves-other-models](7.4-dead-web-server-starves-other-models.md): One model's dead web server stopped other models from getting copies, and new donors from passing probation.
-- [7.5-hopeless-orders-bar-donors](7.5-hopeless-orders-bar-donors.md): Orders for slices that nobody could supply barred their donors from all other repair.
-- [7.6-slow-or-dead-name-server](7.6-slow-or-dead-name-server.md): When the tracker's name resolved slowly or not at all, donors behind NAT failed every audit.
-- [7.7-seed-known-by-loopback](7.7-seed-known-by-loopback.md): A server that resolved its own name to 127.0.1.1 announced its seed at a loopback address.
-- [7.8-tracker-cut-from-the-holders](7.8-tracker-cut-from-the-holders.md): While a tracker answered but had lost the holders, a chat failed without trying the seed.
-- [7.9-slow-link-many-sources](7.9-slow-link-many-sources.md): On a slow link a chat asked many holders at once, and failed while its link was full.
-- [7.10-idle-neighbours-fill-donors](7.10-idle-neighbours-fill-donors.md): Twenty idle chatters of one network kept everybody else there from every donor.
-- [7.11-silent-tcp-session](7.11-silent-tcp-session.md): A silent session with a tracker over TCP was never dialled again.
-- [7.12-failed-punch-remembered](7.12-failed-punch-remembered.md): Four seconds of packet loss cut a chatter off from donors for half an hour.
-- [7.13-seed-backoff-outlasts-patience](7.13-seed-backoff-outlasts-patience.md): With the tracker down, the wait before redialling the seed outlasted a chat.
-- [7.14-ipv6-only](7.14-ipv6-only.md): A firewalled node with only one IPv6 address never dialled IPv6.
-- [7.15-web-redirect-sticks](7.15-web-redirect-sticks.md): One redirect to a maintenance page cut a running node off from a web server until a restart.
-- [7.16-suspended-run-blocks-the-model](7.16-suspended-run-blocks-the-model.md): A suspended `kestrel run` blocked every other chat with its model.
-- [7.17-two-models-crowd-the-cache](7.17-two-models-crowd-the-cache.md): Two chats with two models stalled, and failed with `no room on this disk`.
-- [7.18-lowered-cache-fails-loaded-model](7.18-lowered-cache-fails-loaded-model.md): After the cache was lowered, a loaded model's chats failed.
-- [7.19-stalled-pass-hangs](7.19-stalled-pass-hangs.md): A chat had neither a reply nor an error when llama.cpp stopped inside a pass.
-- [7.20-sound-model-refused](7.20-sound-model-refused.md): Laguna M.1, and DeepSeek V4 with its block for multi-token prediction, could not be loaded by any chatter.
-- [7.21-deleted-part-file-fails-chat](7.21-deleted-part-file-fails-chat.md): A slice whose file was deleted before its sync failed the chat.
-- [7.22-stopped-while-waiting-for-a-manifest](7.22-stopped-while-waiting-for-a-manifest.md): A first chat that was stopped for a minute failed the moment that it woke.
-- [7.23-listed-version-unknown](7.23-listed-version-unknown.md): `MODEL@VERSION` from `kestrel list` was unknown until the bare name had been used.
-- [7.24-pull-needs-a-tracker](7.24-pull-needs-a-tracker.md): With the host down, `pull` failed for want of the popularity counts.
-- [7.25-export-beside-chat-no-room](7.25-export-beside-chat-no-room.md): `export` through a small cache failed if a chat was going on.
-- [7.26-web-under-cap](7.26-web-under-cap.md): With only a web server, a cap of 2 Mbit/s failed every chat.
-- [7.27-low-download-cap](7.27-low-download-cap.md): Under a very low download cap, chats failed beside a healthy seed.
-- [7.28-web-connection-limit](7.28-web-connection-limit.md): A web server that limits connections starved a node.
-- [7.29-web-short-ranges](7.29-web-short-ranges.md): A web server that answers a range with a shorter one could not feed a chat.
-- [7.30-removed-folder-never-refills](7.30-removed-folder-never-refills.md): A donor whose `slices` folder was removed never stored a slice again.
-- [8.1-share-ignores-pause](8.1-share-ignores-pause.md): On a machine that ran `share` or `host`, `pause` and `config max-upload` did nothing.
-- [8.2-pause-not-heard](8.2-pause-not-heard.md): `pause` reported success when it could not reach the running node.
-- [8.3-monthly-cap-uncounted](8.3-monthly-cap-uncounted.md): Traffic was not counted when a command ended by a closed pipe or terminal.
-- [8.4-max-connections](8.4-max-connections.md): `max-connections` limited only callers.
-- [8.5-no-idle-fetch-relays](8.5-no-idle-fetch-relays.md): A node with `no-idle-fetch` fetched slices for other people.
-- [8.6-prefetch-outlasts-ten-minutes](8.6-prefetch-outlasts-ten-minutes.md): Fetching in the background went on long after ten minutes without use.
-- [8.7-raised-headroom-frees-nothing](8.7-raised-headroom-frees-nothing.md): Raising `headroom` on a running donor freed nothing.
-- [8.8-rm-frees-nothing](8.8-rm-frees-nothing.md): `rm` could not free a model that two swarms published, and reported bytes that it had not freed.
-- [8.9-import-checks-first-slice-only](8.9-import-checks-first-slice-only.md): `import` compared only the first slice of the header.
-- [8.10-import-refused-by-cache](8.10-import-refused-by-cache.md): A model that was imported in place was refused because the cache was small.
-- [8.11-shared-slices-counted-twice](8.11-shared-slices-counted-twice.md): `status` asked for more disk although every slice had three copies.
-- [8.12-frozen-child-outlives-parent](8.12-frozen-child-outlives-parent.md): A frozen llama.cpp process outlived its killed parent.
-- [8.13-retry-after-cut](8.13-retry-after-cut.md): A `Retry-After` was cut to ten minutes, and forgotten by the next command.
-- [8.14-web-over-16-requests](8.14-web-over-16-requests.md): A machine that donated and pulled made more than 16 requests at a time to a web server.
-- [9.1-repair-sticks-behind-symmetric-nat](9.1-repair-sticks-behind-symmetric-nat.md): With full disks and a donor behind symmetric NAT, slices stayed below three copies for good.
-- [9.2-unexplained-late-repairs](9.2-unexplained-late-repairs.md): Some repairs on older code were late or never ended, and were not explained.
-- [9.3-rotten-copy-counts-until-read](9.3-rotten-copy-counts-until-read.md): A donor's rotten or deleted copy counts until it is read.
-- [9.4-crowd-delays-first-copies](9.4-crowd-delays-first-copies.md): Under a crowd, half of a new model had no donor copy after 400 s.
-- [9.5-enrolled-liar-is-one-false-copy](9.5-enrolled-liar-is-one-false-copy.md): An enrolled donor that lies is one false copy.
-- [9.6-service-runs-unconfined](9.6-service-runs-unconfined.md): `service install` as root ran the node with none of the packaged unit's confinement.
-- [9.7-another-user-deletes-a-model](9.7-another-user-deletes-a-model.md): Any other user of the machine could delete a model, with no key.
-- [9.8-four-networks-with-false-sponsors](9.8-four-networks-with-false-sponsors.md): Four networks that named false sponsors could keep some of their names outside the throttle.
-- [9.9-old-invite-after-lost-seed-key](9.9-old-invite-after-lost-seed-key.md): With no tracker, an old invite was useless once the seed had lost its key.
-- [9.11-overloaded-tracker](9.11-overloaded-tracker.md): An overloaded tracker dropped a few peers.
-- [9.13-replaced-version-needs-a-slice](9.13-replaced-version-needs-a-slice.md): A conversation on a replaced version failed when it needed a new slice, although donors had that.
-- [9.15-engine-holds-the-ram](9.15-engine-holds-the-ram.md): The engine kept its memory while another program ran short.
-- [9.16-publish-waits-for-a-silent-server](9.16-publish-waits-for-a-silent-server.md): `publish URL` took five minutes to refuse a server that never answered.
-- [9.16-run-waits-on-a-silent-pipe](9.16-run-waits-on-a-silent-pipe.md): `kestrel run MODEL PROMPT` waited for ever if its standard input was an open pipe that nobody wrote to.
-- [9.17-dials-at-third-parties](9.17-dials-at-third-parties.md): A member can aim a few QUIC handshakes at a third party's IPv6 address, and a lying downloader can fill a router's buffer.
-- [9.18-housemate-behind-a-shallow-buffer](9.18-housemate-behind-a-shallow-buffer.md): Behind a router with a shallow buffer, a housemate's upload gets less of the link than it should.
-- [9.18-paused-node-renews-its-port](9.18-paused-node-renews-its-port.md): A paused node went on renewing its port mapping with the router.
-- [9.19-documents-contradict-each-other](9.19-documents-contradict-each-other.md): Some promises have conditions that the project had not set out to make.
-- [9.20-another-swarms-copies-dropped-for-room](9.20-another-swarms-copies-dropped-for-room.md): A donor that moved to another swarm deleted the first swarm's copies for room, with no witness.
-- [9.21-fill-leaves-out-tables](9.21-fill-leaves-out-tables.md): Fetching the rest of a model left out its lookup table.
-- [9.22-trimmed-history-changes-version](9.22-trimmed-history-changes-version.md): A conversation lost its version when its history was trimmed or edited, or after 4,096 other replies.
-- [9.23-unsafe-defaults](9.23-unsafe-defaults.md): Some of an operator's defaults trusted more than they should.
-- [9.24-software-vulkan-crashes](9.24-software-vulkan-crashes.md): llama.cpp crashed on the software device of Mesa 22's Vulkan driver.
 - [10.1-test-of-strangers-enrolled-its-donors](10.1-test-of-strangers-enrolled-its-donors.md): The test of diskless strangers had been changed to enrol its donors.
 - [10.3-planner-test-exempts-symmetric-nat](10.3-planner-test-exempts-symmetric-nat.md): The planner's test exempted swarms with symmetric NAT.
 - [10.5-any-error-excused-in-a-leave](10.5-any-error-excused-in-a-leave.md): The storm's judge excused almost any error while a chatter was stopped or upgraded.
@@ -209,6 +58,160 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [11.2-share-waits-for-its-archive](11.2-share-waits-for-its-archive.md): On a busy machine `share` printed no link for minutes.
 - [11.3-probes-test-on-a-starved-machine](11.3-probes-test-on-a-starved-machine.md): `TestProbesCrossEveryPath` failed on a starved machine.
 - [11.3-silent-witness-test-fails-when-starved](11.3-silent-witness-test-fails-when-starved.md): `TestSilentWitnessIsPassedOver` could fail on a starved machine.
+- [2.1-small-cache-wipes](2.1-small-cache-wipes.md): A cache that was refused as too small deleted every cached weight.
+- [2.10-prune-deletes-other-swarm](2.10-prune-deletes-other-swarm.md): `rm --withdrawn` deleted another swarm's models if that swarm's catalogue was damaged.
+- [2.11-damaged-catalogue-loses-old-version](2.11-damaged-catalogue-loses-old-version.md): Fetching a damaged catalogue again deleted the manifest of a model that had been retired meanwhile.
+- [2.12-pull-manifest-unsaved](2.12-pull-manifest-unsaved.md): On a disk that had been full, `pull --all` succeeded without saving the manifest.
+- [2.13-second-upgrade-hides-library](2.13-second-upgrade-hides-library.md): Upgrading again after going back hid every model that a volunteer had got in between.
+- [2.14-stale-invite-displaces](2.14-stale-invite-displaces.md): `kestrel join` with a revoked invite overwrote the named invite that worked.
+- [2.15-two-tabs-lose-a-reply](2.15-two-tabs-lose-a-reply.md): With one conversation open in two tabs, a saved reply was overwritten with nothing.
+- [2.16-turn-not-kept](2.16-turn-not-kept.md): A turn that worked and fitted the cache was not kept for offline use.
+- [2.17-prefetch-evicts-the-turn](2.17-prefetch-evicts-the-turn.md): A turn lost slices to its own prefetching.
+- [2.18-silent-rot-fails-offline](2.18-silent-rot-fails-offline.md): Silent rot under a loaded model failed the offline repeat of a large turn.
+- [2.19-donated-model-not-offline](2.19-donated-model-not-offline.md): A model that the machine held as a donor ran offline only while `donate` was running.
+- [2.2-unplugged-import-forgotten](2.2-unplugged-import-forgotten.md): One command while an imported model's drive was unplugged lost a retired model for good.
+- [2.20-config-loses-settings](2.20-config-loses-settings.md): Commands that changed settings at the same moment overwrote each other.
+- [2.21-import-odd-path](2.21-import-odd-path.md): An import from a path that was not UTF-8 was forgotten.
+- [2.22-closed-tab-loses-reply](2.22-closed-tab-loses-reply.md): A page that was opened again never picked up the reply that had gone on without it.
+- [2.23-retry-loses-reply](2.23-retry-loses-reply.md): A Retry that failed left no reply at all.
+- [2.3-pull-trusts-names](2.3-pull-trusts-names.md): `pull --all` and `import --copy` reported 100% of an empty or damaged store.
+- [2.4-import-not-kept](2.4-import-not-kept.md): `import` recorded nothing for slices that were in the cache.
+- [2.5-older-import-erases-newer](2.5-older-import-erases-newer.md): A start with an old import's file present erased a newer import of the same model.
+- [2.6-export-rm-import-retired](2.6-export-rm-import-retired.md): Exporting, removing and importing a retired model destroyed it.
+- [2.7-export-evicts-and-fails](2.7-export-evicts-and-fails.md): `export` ignored the headroom, evicted every other model, and then failed.
+- [2.8-import-copy-skips-room-check](2.8-import-copy-skips-room-check.md): `import --copy` of a model that was imported in place skipped the check for room.
+- [2.9-background-pulls-evict](2.9-background-pulls-evict.md): Two background pulls that did not fit together evicted an earlier model.
+- [3.1-init-overwrites-root-key](3.1-init-overwrites-root-key.md): With the catalogue missing, `share` and `init` wrote over the root key.
+- [3.10-donor-hears-chatter-does-not](3.10-donor-hears-chatter-does-not.md): A machine's chatter did not know what its donor had heard.
+- [3.11-theft-misses-earlier-keys](3.11-theft-misses-earlier-keys.md): `rotate-key --stolen` did not disown what an earlier key had signed.
+- [3.12-damaged-catalogue-forgets-theft](3.12-damaged-catalogue-forgets-theft.md): One rotten byte in a saved catalogue made a thief's model answer to its bare name again.
+- [3.13-failed-publish-moves-the-seed](3.13-failed-publish-moves-the-seed.md): A `publish` that failed had already pointed the live model at another file.
+- [3.14-publish-beside-withdraw](3.14-publish-beside-withdraw.md): `publish` beside a `withdraw` listed a model without its chunks' hashes.
+- [3.15-path-not-utf8](3.15-path-not-utf8.md): `publish` of a path that is not UTF-8 recorded another path.
+- [3.16-share-before-router](3.16-share-before-router.md): `share` signed its LAN address over the public one when it started before the router.
+- [3.17-refused-start-has-signed](3.17-refused-start-has-signed.md): `share` and `seed --advertise` signed a new address, and then refused to run.
+- [3.18-withdraw-forgets-description](3.18-withdraw-forgets-description.md): `withdraw` and then `publish` lost what `describe` had set.
+- [3.19-seed-list-fills-up](3.19-seed-list-fills-up.md): Each key that a seed lost left a dead id in the catalogue.
+- [3.2-restored-host-forks-silently](3.2-restored-host-forks-silently.md): A restored host split the swarm between two catalogues of one version, and nothing said so.
+- [3.20-restore-without-empty-folder](3.20-restore-without-empty-folder.md): A restored `operator/` without its empty `models/` could publish nothing.
+- [3.21-republishing-changes-the-model](3.21-republishing-changes-the-model.md): Publishing again a real model that 55b2be3 had published made a new version.
+- [3.22-edited-files-record](3.22-edited-files-record.md): A running seed did not notice that `models/HASH.files` named a good copy.
+- [3.3-early-change-undoes-a-ban](3.3-early-change-undoes-a-ban.md): Changes signed in a restored folder undid newer ones.
+- [3.4-stolen-rotation-restores-old-trackers](3.4-stolen-rotation-restores-old-trackers.md): `rotate-key --stolen` in a restored folder sent the swarm to a tracker that had been removed.
+- [3.5-concurrent-trackers-lose-a-change](3.5-concurrent-trackers-lose-a-change.md): Two `kestrel trackers` commands at once both succeeded, and one undid the other.
+- [3.6-file-changed-during-sample-chats](3.6-file-changed-during-sample-chats.md): A file that was replaced during the sample chats was signed all the same.
+- [3.7-mixture-is-signed](3.7-mixture-is-signed.md): `publish` signed a mixture of two files when one was written over the other and the time was kept.
+- [3.8-stolen-seed-key-stays-admitted](3.8-stolen-seed-key-stays-admitted.md): Whoever had ever had a seed's key was in the swarm for good.
+- [3.9-restored-folder-cannot-revoke](3.9-restored-folder-cannot-revoke.md): After a restore, an invite that was made since the backup could never be revoked.
+- [4.1-another-swarm-answers](4.1-another-swarm-answers.md): While `serve --join B` ran, commands meant for swarm A silently acted on B.
+- [4.10-stop-sends-no-error](4.10-stop-sends-no-error.md): When `serve` stopped, half a streamed reply passed for a whole one behind nginx.
+- [4.11-failure-looks-complete](4.11-failure-looks-complete.md): Behind nginx, an unstreamed chat that failed after 90 s was a well-formed 200.
+- [4.12-typed-marks-are-lost](4.12-typed-marks-are-lost.md): Typed Hindi, Thai or Persian reached the model with its marks torn off.
+- [4.13-page-drops-text-after-tag](4.13-page-drops-text-after-tag.md): Once a reply had named a tag such as `<code>`, the page hid later text.
+- [4.14-page-hides-retired-version](4.14-page-hides-retired-version.md): The chat page did not say that a reply came from a replaced version.
+- [4.15-export-old-version-silently](4.15-export-old-version-silently.md): `export` wrote a replaced version without saying so.
+- [4.16-date-changes-the-reply](4.16-date-changes-the-reply.md): The same request got another reply on another day.
+- [4.17-run-ignores-context](4.17-run-ignores-context.md): Under `serve`, `run --context N` gave another reply than the full file with the same flag.
+- [4.2-stopped-reply-changes-version](4.2-stopped-reply-changes-version.md): After a stopped reply, a conversation went on with other weights.
+- [4.3-same-opening-changes-version](4.3-same-opening-changes-version.md): A conversation moved to other weights when another opened alike.
+- [4.4-restart-changes-version](4.4-restart-changes-version.md): After `serve` restarted, a conversation went on with new weights.
+- [4.5-paused-node-falls-back](4.5-paused-node-falls-back.md): On a paused node, a request that the newest version refused was answered by a replaced one.
+- [4.6-forged-link-freezes](4.6-forged-link-freezes.md): One forged link made a machine ignore every later catalogue.
+- [4.7-temperature-0-not-greedy](4.7-temperature-0-not-greedy.md): At temperature 0 the API applied a repeat penalty from the model's file.
+- [4.8-broken-model-answers](4.8-broken-model-answers.md): The swarm answered with a model that llama.cpp's own loader refuses.
+- [4.9-run-hides-cut-off-reply](4.9-run-hides-cut-off-reply.md): A reply that filled the context ended in mid-sentence with exit status 0.
+- [5.1-required-call-quotes-strings](5.1-required-call-quotes-strings.md): In a required call, an optional string arrived with a second pair of quotes.
+- [5.10-call-of-unoffered-tool](5.10-call-of-unoffered-tool.md): The client got a call of a tool that it had not offered.
+- [5.11-content-broken-at-mark](5.11-content-broken-at-mark.md): Text that only looked like the opening of a call was changed.
+- [5.12-markup-reaches-content](5.12-markup-reaches-content.md): An unreadable call, and an unknown family's reasoning, reached the client as content.
+- [5.13-oneof-is-anyof](5.13-oneof-is-anyof.md): A reply could match two alternatives of `oneOf`.
+- [5.14-parameter-named-items](5.14-parameter-named-items.md): A tool with a parameter named `items` could not be used.
+- [5.2-call-or-text-dropped](5.2-call-or-text-dropped.md): An unreadable call, and text after a call, vanished if the reply had one readable call.
+- [5.3-strings-become-numbers](5.3-strings-become-numbers.md): A string argument became a number or null when its type was behind a reference.
+- [5.4-later-system-message](5.4-later-system-message.md): A system message in the middle of a conversation never reached some models.
+- [5.5-tool-results-mispaired](5.5-tool-results-mispaired.md): Tool results were paired with calls by position.
+- [5.6-grammar-cuts-values](5.6-grammar-cuts-values.md): A schema's grammar cut valid values short.
+- [5.7-required-call-ignores-schema](5.7-required-call-ignores-schema.md): A required call ignored most of its schema in families that write arguments between tags.
+- [5.8-schema-keywords-ignored](5.8-schema-keywords-ignored.md): Several keywords of JSON Schema were neither enforced nor refused.
+- [5.9-strict-tools-ignored](5.9-strict-tools-ignored.md): A tool's `strict` was accepted and ignored.
+- [6.1-long-certificates](6.1-long-certificates.md): Any stranger could run a node out of memory with long TLS certificates.
+- [6.10-false-seeds](6.10-false-seeds.md): Idle names that called themselves seeds kept a tracker from getting a new manifest.
+- [6.11-same-hash-other-size](6.11-same-hash-other-size.md): A manifest that listed a real slice's hash with another size made its holders panic at an audit.
+- [6.12-ui-reply-crashes-serve](6.12-ui-reply-crashes-serve.md): One request to `/ui/replies` made `serve` exit with a panic.
+- [6.13-item-references](6.13-item-references.md): Two requests to `/v1/responses` made `serve` run out of memory.
+- [6.14-web-source-reaches-lan](6.14-web-source-reaches-lan.md): An operator could have volunteers send requests into their own networks, by naming a tracker on loopback.
+- [6.15-junk-uses-the-monthly-cap](6.15-junk-uses-the-monthly-cap.md): Junk from a stranger used up a volunteer's monthly cap.
+- [6.16-zones-aim-dials](6.16-zones-aim-dials.md): A member could aim a volunteer's dials at the volunteer's own IPv6 network.
+- [6.2-no-invite-needed](6.2-no-invite-needed.md): Somebody who only found the port of `kestrel share` could rebuild its link.
+- [6.3-tiny-quic-frames](6.3-tiny-quic-frames.md): One-byte QUIC frames cost a node 200 times their window.
+- [6.4-unread-chunks](6.4-unread-chunks.md): A member who asked for chunks and read nothing held 3 MB of the seed's memory with each connection.
+- [6.5-unread-answers](6.5-unread-answers.md): A member who read no answers held 45 MB of a tracker's memory with each connection.
+- [6.6-long-frames](6.6-long-frames.md): A connection to a tracker could hold an unfinished message of 16 MiB.
+- [6.7-retired-connection-ids](6.7-retired-connection-ids.md): Retired QUIC connection ids held megabytes of the seed's memory for each connection.
+- [6.8-private-slices-advertised](6.8-private-slices-advertised.md): Slices that a private chat fetched again were advertised at the next start.
+- [6.9-history-while-private](6.9-history-while-private.md): A private machine wrote what was typed into `history`.
+- [7.1-manifest-thrown-away](7.1-manifest-thrown-away.md): A manifest that took over 15 s to arrive was thrown away and asked for again.
+- [7.10-idle-neighbours-fill-donors](7.10-idle-neighbours-fill-donors.md): Twenty idle chatters of one network kept everybody else there from every donor.
+- [7.11-silent-tcp-session](7.11-silent-tcp-session.md): A silent session with a tracker over TCP was never dialled again.
+- [7.12-failed-punch-remembered](7.12-failed-punch-remembered.md): Four seconds of packet loss cut a chatter off from donors for half an hour.
+- [7.13-seed-backoff-outlasts-patience](7.13-seed-backoff-outlasts-patience.md): With the tracker down, the wait before redialling the seed outlasted a chat.
+- [7.14-ipv6-only](7.14-ipv6-only.md): A firewalled node with only one IPv6 address never dialled IPv6.
+- [7.15-web-redirect-sticks](7.15-web-redirect-sticks.md): One redirect to a maintenance page cut a running node off from a web server until a restart.
+- [7.16-suspended-run-blocks-the-model](7.16-suspended-run-blocks-the-model.md): A suspended `kestrel run` blocked every other chat with its model.
+- [7.17-two-models-crowd-the-cache](7.17-two-models-crowd-the-cache.md): Two chats with two models stalled, and failed with `no room on this disk`.
+- [7.18-lowered-cache-fails-loaded-model](7.18-lowered-cache-fails-loaded-model.md): After the cache was lowered, a loaded model's chats failed.
+- [7.19-stalled-pass-hangs](7.19-stalled-pass-hangs.md): A chat had neither a reply nor an error when llama.cpp stopped inside a pass.
+- [7.2-full-disks-report-free-room](7.2-full-disks-report-free-room.md): Donors whose real disks were full reported their caps as free room.
+- [7.20-sound-model-refused](7.20-sound-model-refused.md): Laguna M.1, and DeepSeek V4 with its block for multi-token prediction, could not be loaded by any chatter.
+- [7.21-deleted-part-file-fails-chat](7.21-deleted-part-file-fails-chat.md): A slice whose file was deleted before its sync failed the chat.
+- [7.22-stopped-while-waiting-for-a-manifest](7.22-stopped-while-waiting-for-a-manifest.md): A first chat that was stopped for a minute failed the moment that it woke.
+- [7.23-listed-version-unknown](7.23-listed-version-unknown.md): `MODEL@VERSION` from `kestrel list` was unknown until the bare name had been used.
+- [7.24-pull-needs-a-tracker](7.24-pull-needs-a-tracker.md): With the host down, `pull` failed for want of the popularity counts.
+- [7.25-export-beside-chat-no-room](7.25-export-beside-chat-no-room.md): `export` through a small cache failed if a chat was going on.
+- [7.26-web-under-cap](7.26-web-under-cap.md): With only a web server, a cap of 2 Mbit/s failed every chat.
+- [7.27-low-download-cap](7.27-low-download-cap.md): Under a very low download cap, chats failed beside a healthy seed.
+- [7.28-web-connection-limit](7.28-web-connection-limit.md): A web server that limits connections starved a node.
+- [7.29-web-short-ranges](7.29-web-short-ranges.md): A web server that answers a range with a shorter one could not feed a chat.
+- [7.3-new-model-blocks-repair](7.3-new-model-blocks-repair.md): While a large new model trickled from the seed, no other model was repaired.
+- [7.30-removed-folder-never-refills](7.30-removed-folder-never-refills.md): A donor whose `slices` folder was removed never stored a slice again.
+- [7.4-dead-web-server-starves-other-models](7.4-dead-web-server-starves-other-models.md): One model's dead web server stopped other models from getting copies, and new donors from passing probation.
+- [7.5-hopeless-orders-bar-donors](7.5-hopeless-orders-bar-donors.md): Orders for slices that nobody could supply barred their donors from all other repair.
+- [7.6-slow-or-dead-name-server](7.6-slow-or-dead-name-server.md): When the tracker's name resolved slowly or not at all, donors behind NAT failed every audit.
+- [7.7-seed-known-by-loopback](7.7-seed-known-by-loopback.md): A server that resolved its own name to 127.0.1.1 announced its seed at a loopback address.
+- [7.8-tracker-cut-from-the-holders](7.8-tracker-cut-from-the-holders.md): While a tracker answered but had lost the holders, a chat failed without trying the seed.
+- [7.9-slow-link-many-sources](7.9-slow-link-many-sources.md): On a slow link a chat asked many holders at once, and failed while its link was full.
+- [8.1-share-ignores-pause](8.1-share-ignores-pause.md): On a machine that ran `share` or `host`, `pause` and `config max-upload` did nothing.
+- [8.10-import-refused-by-cache](8.10-import-refused-by-cache.md): A model that was imported in place was refused because the cache was small.
+- [8.11-shared-slices-counted-twice](8.11-shared-slices-counted-twice.md): `status` asked for more disk although every slice had three copies.
+- [8.12-frozen-child-outlives-parent](8.12-frozen-child-outlives-parent.md): A frozen llama.cpp process outlived its killed parent.
+- [8.13-retry-after-cut](8.13-retry-after-cut.md): A `Retry-After` was cut to ten minutes, and forgotten by the next command.
+- [8.14-web-over-16-requests](8.14-web-over-16-requests.md): A machine that donated and pulled made more than 16 requests at a time to a web server.
+- [8.2-pause-not-heard](8.2-pause-not-heard.md): `pause` reported success when it could not reach the running node.
+- [8.3-monthly-cap-uncounted](8.3-monthly-cap-uncounted.md): Traffic was not counted when a command ended by a closed pipe or terminal.
+- [8.4-max-connections](8.4-max-connections.md): `max-connections` limited only callers.
+- [8.5-no-idle-fetch-relays](8.5-no-idle-fetch-relays.md): A node with `no-idle-fetch` fetched slices for other people.
+- [8.6-prefetch-outlasts-ten-minutes](8.6-prefetch-outlasts-ten-minutes.md): Fetching in the background went on long after ten minutes without use.
+- [8.7-raised-headroom-frees-nothing](8.7-raised-headroom-frees-nothing.md): Raising `headroom` on a running donor freed nothing.
+- [8.8-rm-frees-nothing](8.8-rm-frees-nothing.md): `rm` could not free a model that two swarms published, and reported bytes that it had not freed.
+- [8.9-import-checks-first-slice-only](8.9-import-checks-first-slice-only.md): `import` compared only the first slice of the header.
+- [9.1-repair-sticks-behind-symmetric-nat](9.1-repair-sticks-behind-symmetric-nat.md): With full disks and a donor behind symmetric NAT, slices stayed below three copies for good.
+- [9.11-overloaded-tracker](9.11-overloaded-tracker.md): An overloaded tracker dropped a few peers.
+- [9.13-replaced-version-needs-a-slice](9.13-replaced-version-needs-a-slice.md): A conversation on a replaced version failed when it needed a new slice, although donors had that.
+- [9.15-engine-holds-the-ram](9.15-engine-holds-the-ram.md): The engine kept its memory while another program ran short.
+- [9.16-publish-waits-for-a-silent-server](9.16-publish-waits-for-a-silent-server.md): `publish URL` took five minutes to refuse a server that never answered.
+- [9.16-run-waits-on-a-silent-pipe](9.16-run-waits-on-a-silent-pipe.md): `kestrel run MODEL PROMPT` waited for ever if its standard input was an open pipe that nobody wrote to.
+- [9.18-paused-node-renews-its-port](9.18-paused-node-renews-its-port.md): A paused node went on renewing its port mapping with the router.
+- [9.2-unexplained-late-repairs](9.2-unexplained-late-repairs.md): Some repairs on older code were late or never ended, and were not explained.
+- [9.20-another-swarms-copies-dropped-for-room](9.20-another-swarms-copies-dropped-for-room.md): A donor that moved to another swarm deleted the first swarm's copies for room, with no witness.
+- [9.21-fill-leaves-out-tables](9.21-fill-leaves-out-tables.md): Fetching the rest of a model left out its lookup table.
+- [9.22-trimmed-history-changes-version](9.22-trimmed-history-changes-version.md): A conversation lost its version when its history was trimmed or edited, or after 4,096 other replies.
+- [9.23-unsafe-defaults](9.23-unsafe-defaults.md): Some of an operator's defaults trusted more than they should.
+- [9.24-software-vulkan-crashes](9.24-software-vulkan-crashes.md): llama.cpp crashed on the software device of Mesa 22's Vulkan driver.
+- [9.4-crowd-delays-first-copies](9.4-crowd-delays-first-copies.md): Under a crowd, half of a new model had no donor copy after 400 s.
+- [9.6-service-runs-unconfined](9.6-service-runs-unconfined.md): `service install` as root ran the node with none of the packaged unit's confinement.
+- [9.7-another-user-deletes-a-model](9.7-another-user-deletes-a-model.md): Any other user of the machine could delete a model, with no key.
+- [9.8-four-networks-with-false-sponsors](9.8-four-networks-with-false-sponsors.md): Four networks that named false sponsors could keep some of their names outside the throttle.
+- [9.9-old-invite-after-lost-seed-key](9.9-old-invite-after-lost-seed-key.md): With no tracker, an old invite was useless once the seed had lost its key.
 - [a-move-overwrote-a-tuned-copy](a-move-overwrote-a-tuned-copy.md): `export --move` overwrote a file that had replaced an imported one.
 - [absent-seed-is-called-lack-of-disk](absent-seed-is-called-lack-of-disk.md): While the seed was away, `status` asked an enrolled swarm for disk that it did not need.
 - [address-change-fails-web-chat](address-change-fails-web-chat.md): A chat with a web model failed when the laptop got another address.
@@ -259,6 +262,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [call-in-code-after-chinese-is-made](call-in-code-after-chinese-is-made.md): A call that was only shown was made, in inline code after Chinese, in a list's code, or in a quoted sentence.
 - [call-in-open-reasoning-lost](call-in-open-reasoning-lost.md): A tool call that a model began without closing its reasoning was lost.
 - [call-in-other-quotation-marks-is-made](call-in-other-quotation-marks-is-made.md): A tool call that was only quoted was made, if the quotation was in other marks or ran over several lines.
+- [call-loses-its-line-ends](call-loses-its-line-ends.md): With MiMo's template, a call's text lost its first and last line breaks.
 - [call-shown-after-a-real-one-is-made](call-shown-after-a-real-one-is-made.md): A shown call was made after a real one, at a limit on tokens, or in a quotation.
 - [call-that-may-only-be-shown-is-made](call-that-may-only-be-shown-is-made.md): A tool call is made if its reply reads the same whether the call is shown or meant.
 - [cancel-fails-after-withdrawal](cancel-fails-after-withdrawal.md): `pull --cancel` failed once the model had been withdrawn.
@@ -331,6 +335,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [counting-tokens-waits-in-silence](counting-tokens-waits-in-silence.md): A first `count_tokens` gave no sign of life while it waited for weights.
 - [crowded-swarm-evicts-for-ever](crowded-swarm-evicts-for-ever.md): A donor that is too small for a needy slice deletes and fetches a spare copy for ever.
 - [ctrl-w-deletes-earlier-words](ctrl-w-deletes-earlier-words.md): Ctrl-W after a word that is not ASCII also deleted the text before it.
+- [cut-doubtful-quotation-makes-the-call](cut-doubtful-quotation-makes-the-call.md): A limit that cuts a quotation with a doubtful opening makes its call.
 - [cut-off-tracker-displaces-withdrawn-model](cut-off-tracker-displaces-withdrawn-model.md): A second tracker that had lost sight of some donors had a withdrawn model's last copies deleted.
 - [cut-quotation-makes-the-call](cut-quotation-makes-the-call.md): A quoted tool call was made if the limit on tokens fell before the quotation's end.
 - [cut-reply-passes-for-another-versions](cut-reply-passes-for-another-versions.md): A conversation changes version if its client cuts every reply to exactly another version's whole reply.
@@ -371,7 +376,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [donor-with-one-connection-serves-nobody](donor-with-one-connection-serves-nobody.md): Donors at `max-connections 1` served hardly anybody.
 - [donors-churn-beside-full-mirrors](donors-churn-beside-full-mirrors.md): Beside full mirrors, donors evicted and fetched the same slices for ever.
 - [donors-first-stream-is-silent](donors-first-stream-is-silent.md): A donor's first streams gave no sign of life while its chatter started.
-- [donors-forced-together-lose-a-retired-version](donors-forced-together-lose-a-retired-version.md): Donors that are forced a second apart lose half of a retired version that would have fitted.
 - [donors-forced-together-lose-slices](donors-forced-together-lose-slices.md): Donors that were forced to shrink at about the same time lost slices that would have fitted.
 - [donors-listen-moves-the-host](donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
 - [donors-of-one-network-forced-together-lose-slices](donors-of-one-network-forced-together-lose-slices.md): Donors of one network that are forced together use up each other's allowance, take minutes, and lose slices.
@@ -898,6 +902,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [remembered-redirect-proves-a-lost-model](remembered-redirect-proves-a-lost-model.md): A donor deleted the last copies of a model that had been taken down, because an old download link still worked.
 - [remounted-drive-stays-uncounted](remounted-drive-stays-uncounted.md): After a donor's drive was unmounted for a moment, its copies were served to nobody.
 - [removal-without-the-drive-ends-older-privacy](removal-without-the-drive-ends-older-privacy.md): A chat and a removal without the drive ended the privacy of an earlier version's folder.
+- [remove-deletes-another-model](remove-deletes-another-model.md): On the chat page, Remove deleted another model than the selected one.
 - [removed-donor-is-still-enrolled](removed-donor-is-still-enrolled.md): `enrol --remove` succeeded, but the donor went on counting.
 - [removed-revoked-donor-stays-enrolled](removed-revoked-donor-stays-enrolled.md): `enrol --remove` on a revoked donor succeeded, but could leave it on the list.
 - [removed-seed-is-counted](removed-seed-is-counted.md): `status` counted a seed that had been removed from the catalogue.
