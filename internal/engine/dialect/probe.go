@@ -54,17 +54,7 @@ func (t *Template) learnForms() {
 			t.ignoresUser = t.ignoresUser || (role == "user" && err == nil)
 		}
 	}
-	opensReasoning := func() bool {
-		prompt, err := t.render(engine.Request{Effort: engine.EffortNone}, []engine.Message{user})
-		return err != nil || openingOfReasoning(prompt) != ""
-	}
-	if opensReasoning() {
-		t.omitsEffortNone = true
-		t.omitsEffortNone = !opensReasoning()
-	}
-	off, _ := t.render(engine.Request{Effort: engine.EffortNone}, []engine.Message{user})
-	on, err := t.render(engine.Request{Effort: engine.EffortOn}, []engine.Message{user})
-	t.needsLevel = err != nil || on == off
+	t.learnEfforts()
 	if !t.ignoresUser {
 		t.rendersTools = t.rendersTools && !t.dropsTools()
 		t.foreignCalls = t.foreignCalls || (t.rendersCalls && !t.learnCalls())

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
-	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -34,10 +33,7 @@ type Template struct {
 	takesArgumentsAsText bool
 	// ignoresUser means that the template renders a user's message in no form. See CheckTemplate.
 	ignoresUser bool
-	// omitsEffortNone means that the template turns reasoning off only if it is given no reasoning_effort.
-	omitsEffortNone bool
-	// needsLevel means that the template turns reasoning on only if it is given a reasoning_effort.
-	needsLevel bool
+	efforts     efforts
 
 	// reasons means that the template has markup for reasoning before it answers.
 	reasons bool
@@ -191,6 +187,11 @@ const unknownDate = "unknown"
 // render runs the chat template on messages, with the tools and the settings of a request. The
 // variables are the same as Hugging Face's transformers library passes.
 func (t *Template) render(req engine.Request, messages []engine.Message) (string, error) {
+	return t.renderAt(t.levelFor(req.Effort), req, messages)
+}
+
+// renderAt is like render, with the template's own word for the level of reasoning.
+func (t *Template) renderAt(level engine.Effort, req engine.Request, messages []engine.Message) (string, error) {
 	var values []any
 	for _, m := range messages {
 		values = append(values, t.message(m))
@@ -220,37 +221,10 @@ func (t *Template) render(req engine.Request, messages []engine.Message) (string
 		thinking := req.Effort != engine.EffortNone
 		variables["enable_thinking"] = thinking
 		variables["thinking"] = thinking
-		if level := t.nearestEffort(req.Effort); level != "" {
-			variables["reasoning_effort"] = string(level)
-		}
+	}
+	if level != "" {
+		variables["reasoning_effort"] = string(level)
+		variables["reasoning_strength"] = string(level)
 	}
 	return t.jinja.Render(variables, t.options)
-}
-
-// nearestEffort returns the level of reasoning to ask the template for, if any. Some templates know only a
-// few levels, and take any other for their highest.
-func (t *Template) nearestEffort(effort engine.Effort) engine.Effort {
-	names := func(level engine.Effort) bool {
-		return regexp.MustCompile(`reasoning_effort *(\| *lower *)?(==|in|not in) *(\[[^\]]*)?['"]` + regexp.QuoteMeta(string(level)) + `['"]`).MatchString(t.source)
-	}
-	switch {
-	case effort == engine.EffortOn && t.needsLevel:
-		return t.nearestEffort(engine.EffortMedium)
-	case effort == engine.EffortOn, effort == engine.EffortNone && t.omitsEffortNone:
-		return ""
-	case effort == engine.EffortExtraHigh || effort == engine.EffortMax:
-		// A template may have its highest level only as a default, and compare nothing with it.
-		for _, level := range []string{string(effort), "max", "xhigh"} {
-			if strings.Contains(t.source, "'"+level+"'") || strings.Contains(t.source, `"`+level+`"`) {
-				return engine.Effort(level)
-			}
-		}
-		return engine.EffortHigh
-	case effort == engine.EffortNone && !names(engine.EffortNone):
-		// Some models always reason, and do not accept "none".
-		return engine.EffortLow
-	case effort != engine.EffortNone && effort != engine.EffortHigh && !names(effort) && names(engine.EffortHigh):
-		return engine.EffortHigh
-	}
-	return effort
 }
