@@ -68,6 +68,7 @@ test-deps:
 	scripts/install-test-deps.sh
 	scripts/install-chat-templates.sh
 	scripts/install-client-packages.sh
+	scripts/install-trained-models.sh
 	XDG_STATE_HOME=$(HOME)/.cache CGO_ENABLED=0 go run ./cmd/kestrel engine install --if-missing
 
 lint: $(GOLANGCI_LINT) ## Check style, that packages import only downwards, and that no large type grows.

@@ -172,6 +172,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [own-jinja](own-jinja.md): Rendering chat templates as Python does.
 - [a-request-fails-alone](a-request-fails-alone.md): How a slow request is kept from the others.
 - [waiting-for-slices](waiting-for-slices.md): How a chat waits for slices, beside other chats.
+- [dense-models-and-embeddings](dense-models-and-embeddings.md): Dense models, embeddings and reranking.
 
 ## Measuring
 
