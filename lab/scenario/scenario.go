@@ -27,23 +27,23 @@ type Scenario struct {
 	LimitS float64 `yaml:"limit_s"`
 	Models []Model `yaml:"models"`
 	Groups []Group `yaml:"groups"`
-	Events []Event `yaml:"events"`
+	Events []Event `yaml:"events,omitempty,flow"`
 }
 
 // Model is a synthetic mixture-of-experts model.
 type Model struct {
 	Name   string `yaml:"name"`
-	Layers int    `yaml:"layers"`
+	Layers int    `yaml:"layers,omitempty"`
 	// Experts is how many experts each layer has.
-	Experts   int       `yaml:"experts"`
-	TopK      int       `yaml:"top_k"`
+	Experts   int       `yaml:"experts,omitempty"`
+	TopK      int       `yaml:"top_k,omitempty"`
 	SliceMB   float64   `yaml:"slice_mb"`
 	DenseMB   float64   `yaml:"dense_mb"`
 	TokenMs   float64   `yaml:"token_ms"`
-	Routing   Routing   `yaml:"routing"`
+	Routing   Routing   `yaml:"routing,flow"`
 	Published Published `yaml:"published"`
 	// StagedS is for how long donors copy the model before it is published.
-	StagedS float64 `yaml:"staged_s" json:",omitzero"`
+	StagedS float64 `yaml:"staged_s,omitempty" json:",omitzero"`
 }
 
 // MB is the real size of the whole model.
@@ -56,7 +56,7 @@ type Routing struct {
 	Zipf     float64  `yaml:"zipf"`
 	Topics   int      `yaml:"topics"`
 	Reuse    float64  `yaml:"reuse"`
-	Traces   []string `yaml:"traces"`
+	Traces   []string `yaml:"traces,omitempty"`
 
 	// Conversations pools what Traces hold.
 	Conversations []Conversation `yaml:"-"`
@@ -68,24 +68,24 @@ type Group struct {
 	Role  Role   `yaml:"role"`
 	Count int    `yaml:"count"`
 	// DiskGB is the most that each node may store. Nil means no limit.
-	DiskGB *Range    `yaml:"disk_gb"`
-	Links  []Link    `yaml:"links"`
-	NAT    NATShares `yaml:"nat"`
-	Churn  *Churn    `yaml:"churn"`
+	DiskGB *Range    `yaml:"disk_gb,omitempty,flow"`
+	Links  []Link    `yaml:"links,flow"`
+	NAT    NATShares `yaml:"nat,omitempty,flow"`
+	Churn  *Churn    `yaml:"churn,omitempty,flow"`
 	// Arrive says when the nodes join. Nil means that they are running before the clock starts.
-	Arrive *Arrive `yaml:"arrive"`
-	Chat   *Chat   `yaml:"chat"`
+	Arrive *Arrive `yaml:"arrive,omitempty,flow"`
+	Chat   *Chat   `yaml:"chat,omitempty,flow"`
 	// StayS is how long a chatter stays after its last turn. Nil means that it stays to the end of the run.
-	StayS     *float64  `yaml:"stay_s"`
-	Misbehave Misbehave `yaml:"misbehave"`
+	StayS     *float64  `yaml:"stay_s,omitempty"`
+	Misbehave Misbehave `yaml:"misbehave,omitempty,flow"`
 	// Exaggerate is the share that lies about its waits and its link, to be served sooner.
-	Exaggerate float64 `yaml:"exaggerate"`
+	Exaggerate float64 `yaml:"exaggerate,omitempty"`
 }
 
 // Link is a class of access link.
 type Link struct {
 	// Share is the part of the group that has this class of link. It may be left out if there is only one class.
-	Share    *float64 `yaml:"share"`
+	Share    *float64 `yaml:"share,omitempty"`
 	DownMbit float64  `yaml:"down"`
 	UpMbit   float64  `yaml:"up"`
 	// DelayMs is the link's one-way delay.
@@ -93,10 +93,10 @@ type Link struct {
 
 	// LossPercent is the percentage of packets lost in each direction, or nil for none. Only kernel and calibrated links lose
 	// packets.
-	LossPercent *float64 `yaml:"loss_percent"`
+	LossPercent *float64 `yaml:"loss_percent,omitempty"`
 	// BufferMs is the depth of the queue in each direction, or nil for DefaultBufferMs. Only kernel and calibrated links have
 	// queues.
-	BufferMs *float64 `yaml:"buffer_ms"`
+	BufferMs *float64 `yaml:"buffer_ms,omitempty"`
 }
 
 // DefaultBufferMs is the depth of a link's queue in each direction, unless it says otherwise.
@@ -145,12 +145,12 @@ type Event struct {
 	AtS   float64  `yaml:"at_s"`
 	Do    Action   `yaml:"do"`
 	Who   string   `yaml:"who"`
-	Count *int     `yaml:"count"`
-	Share *float64 `yaml:"share"`
-	Pick  Pick     `yaml:"pick"`
+	Count *int     `yaml:"count,omitempty"`
+	Share *float64 `yaml:"share,omitempty"`
+	Pick  Pick     `yaml:"pick,omitempty"`
 	// ForS is how long the fault lasts. Nil means that it is never undone.
-	ForS   *float64 `yaml:"for_s"`
-	Factor *float64 `yaml:"factor"`
+	ForS   *float64 `yaml:"for_s,omitempty"`
+	Factor *float64 `yaml:"factor,omitempty"`
 }
 
 // Load reads and checks the scenario at path, and the traces that it names.

@@ -42,6 +42,14 @@ func (r *Range) UnmarshalYAML(n *yaml.Node) error {
 	return nil
 }
 
+// MarshalYAML implements yaml.Marshaler.
+func (r Range) MarshalYAML() (any, error) {
+	if r.Lo == r.Hi {
+		return r.Lo, nil
+	}
+	return []float64{r.Lo, r.Hi}, nil
+}
+
 // Published says when a model appears. The zero value is "before": the model
 // is spread over the donors before the clock starts.
 type Published struct {
@@ -62,6 +70,14 @@ func (p *Published) UnmarshalYAML(n *yaml.Node) error {
 		return fmt.Errorf(`line %d: published is "before" or a time in seconds`, n.Line)
 	}
 	return nil
+}
+
+// MarshalYAML implements yaml.Marshaler.
+func (p Published) MarshalYAML() (any, error) {
+	if p.Timed {
+		return p.AtS, nil
+	}
+	return "before", nil
 }
 
 // The checks below are written so that NaN and infinity fail them.

@@ -19,12 +19,16 @@ type disk struct {
 	oldest []manifest.Ref
 	// losses counts the times that a complete slice was removed or has rotted.
 	losses int
+	// uses counts the times that a slice was finished, or asked for by the engine.
+	uses uint32
 }
 
 // file is one slice on a disk.
 type file struct {
 	whole  bool
 	rotten bool
+	// lastUse is what disk.uses was at the slice's last use.
+	lastUse uint32
 	// part holds the chunks received so far. It is nil unless the slice is partly downloaded.
 	part *part
 }
@@ -98,6 +102,24 @@ func (d *disk) reopen() {
 func (d *disk) finish(ref manifest.Ref) {
 	*d.file(ref) = file{whole: true}
 	d.oldest = append(d.oldest, ref)
+	d.touch(ref)
+}
+
+// touch notes a use of a slice.
+func (d *disk) touch(ref manifest.Ref) {
+	d.uses++
+	d.file(ref).lastUse = d.uses
+}
+
+// leastRecentlyUsed returns the complete slice that a chatter would evict first, if any may go.
+func (d *disk) leastRecentlyUsed(pinned func(manifest.Ref) bool) (first manifest.Ref, found bool) {
+	for _, ref := range d.oldest {
+		if (!found || d.file(ref).lastUse < d.file(first).lastUse) && !pinned(ref) {
+			first = ref
+			found = true
+		}
+	}
+	return first, found
 }
 
 // remove deletes a whole slice.
@@ -110,7 +132,7 @@ func (d *disk) remove(ref manifest.Ref, bytes int) {
 
 // clone copies a disk that has no unfinished slices.
 func (d *disk) clone() *disk {
-	c := &disk{capBytes: d.capBytes, usedBytes: d.usedBytes, oldest: slices.Clone(d.oldest)}
+	c := &disk{capBytes: d.capBytes, usedBytes: d.usedBytes, uses: d.uses, oldest: slices.Clone(d.oldest)}
 	for _, files := range d.files {
 		c.files = append(c.files, slices.Clone(files))
 	}

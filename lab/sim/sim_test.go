@@ -178,6 +178,27 @@ func TestDonorsKeepToTheirDisks(t *testing.T) {
 	}
 }
 
+func TestASmallCacheFetchesAgainWhatItHasEvicted(t *testing.T) {
+	overfetch := func(diskGB string) float64 {
+		p, needs := draw(t, "count: 40", "count: 1", "disk_gb: 10", "disk_gb: "+diskGB, "prompt_tokens: 30", "prompt_tokens: 1")
+		ref, err := workload.GenerateReference(t.Context(), p, t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		opts := sim.DefaultOptions()
+		opts.Asks = ref.Asks
+		r, err := sim.Run(p, needs, opts)
+		if failed, _ := tally(r); err != nil || failed > 0 {
+			t.Fatalf("%d turns failed: %v", failed, err)
+		}
+		return float64(r.ChatterBytes) / float64(r.NeededBytes)
+	}
+	// The hot experts and the dense weights take 140 MB.
+	if roomy, small := overfetch("0.2"), overfetch("0.1"); roomy > 1.5 || small < 3 {
+		t.Errorf("the chatter fetched %.1f times its needs with room for them, and %.1f times without", roomy, small)
+	}
+}
+
 func TestChunksAreSizedAsInTheLab(t *testing.T) {
 	for _, tc := range []struct {
 		sliceMB  string

@@ -10,15 +10,20 @@ import (
 // Needs returns what each turn of a plan needs, indexed by node and then by
 // turn. It leaves the models in dir.
 func Needs(ctx context.Context, p *plan.Plan, dir string) ([][]plan.Need, error) {
-	paths, err := Generate(p, dir)
-	if err != nil {
-		return nil, err
-	}
-	ref, err := NewReference(ctx, p, paths)
+	ref, err := GenerateReference(ctx, p, dir)
 	if err != nil {
 		return nil, err
 	}
 	return ref.Needs, nil
+}
+
+// GenerateReference writes a plan's models into dir, and plays every chatter's turns on them.
+func GenerateReference(ctx context.Context, p *plan.Plan, dir string) (*Reference, error) {
+	paths, err := Generate(p, dir)
+	if err != nil {
+		return nil, err
+	}
+	return NewReference(ctx, p, paths)
 }
 
 // Slices lists the slices of a need, as layout numbers them.

@@ -18,12 +18,16 @@ type Reference struct {
 	// Replies holds the Digest of each turn's reply.
 	Replies [][]string
 	Needs   [][]plan.Need
+	// Asks is like Needs, but has every ask of the engine's in full. It is nil for a chatter whose disk has room for twice its needs.
+	Asks [][]plan.Need
 }
 
 // NewReference plays every chatter's turns. paths holds the file of each of the
 // plan's models, as Generate returns them.
 func NewReference(ctx context.Context, p *plan.Plan, paths []string) (*Reference, error) {
-	ref := &Reference{Replies: make([][]string, len(p.Nodes)), Needs: make([][]plan.Need, len(p.Nodes))}
+	ref := &Reference{
+		Replies: make([][]string, len(p.Nodes)), Needs: make([][]plan.Need, len(p.Nodes)), Asks: make([][]plan.Need, len(p.Nodes)),
+	}
 	for i, m := range p.Scenario.Models {
 		if err := ref.add(ctx, p, m.Name, paths[i]); err != nil {
 			return nil, fmt.Errorf("the reference for model %q: %w", m.Name, err)
@@ -60,19 +64,30 @@ func (ref *Reference) add(ctx context.Context, p *plan.Plan, model, path string)
 
 func (ref *Reference) play(ctx context.Context, p *plan.Plan, id int, e *synth.Engine, r *recorder) error {
 	chat := p.Nodes[id].Chat
+	model := p.Scenario.Model(chat.Model)
+	roomMB := diskMB(p, id)
 	r.asked = make([]bool, r.Len())
+	r.notesAll = roomMB > 0 && roomMB < model.MB()
+	neededMB := 0.0
 	for i, turn := range Turns(p.Scenario, chat) {
 		r.asks = 0
 		r.need = nil
+		r.all = nil
 		reply, err := turn.Play(ctx, e, nil)
 		if err != nil {
 			return err
 		}
-		if dense := plan.DenseMiss(p.Scenario.Model(chat.Model)); i == 0 && len(dense.Slices) > 0 {
+		if dense := plan.DenseMiss(model); i == 0 && len(dense.Slices) > 0 {
 			r.need = slices.Insert(r.need, 0, dense)
+			r.all = slices.Insert(r.all, 0, dense)
 		}
+		neededMB += r.need.MB(model)
 		ref.Replies[id] = append(ref.Replies[id], reply)
 		ref.Needs[id] = append(ref.Needs[id], r.need)
+		ref.Asks[id] = append(ref.Asks[id], r.all)
+	}
+	if !r.notesAll || roomMB >= 2*neededMB {
+		ref.Asks[id] = nil
 	}
 	return nil
 }
@@ -87,20 +102,31 @@ type recorder struct {
 	// asks is how many requests the engine has made in this turn. It makes one for each layer of each pass.
 	asks int
 	need plan.Need
+	// all holds this turn's requests in full, if notesAll is set.
+	all      plan.Need
+	notesAll bool
 }
 
 func (r *recorder) Acquire(ctx context.Context, ask []int) (release func(), err error) {
 	if spec := r.Spec(); ask[0] >= r.Dense() {
 		miss := plan.Miss{Pass: r.asks / spec.Layers, Layer: r.asks % spec.Layers}
+		whole := miss
 		r.asks++
 		for _, slice := range ask {
+			expert := (slice - r.Dense()) % spec.Experts
+			if r.notesAll {
+				whole.Slices = append(whole.Slices, expert)
+			}
 			if !r.asked[slice] {
 				r.asked[slice] = true
-				miss.Slices = append(miss.Slices, (slice-r.Dense())%spec.Experts)
+				miss.Slices = append(miss.Slices, expert)
 			}
 		}
 		if miss.Slices != nil {
 			r.need = append(r.need, miss)
+		}
+		if r.notesAll {
+			r.all = append(r.all, whole)
 		}
 	}
 	return r.File.Acquire(ctx, ask)
