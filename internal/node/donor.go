@@ -197,7 +197,7 @@ func (d *Donor) Leave(ctx context.Context, patience time.Duration, terms donor.T
 	whileChanging(ctx, patience, func() (int64, bool) {
 		left := d.donor.SlicesToVacate()
 		fewest = min(fewest, left)
-		return int64(fewest), left > 0
+		return d.donor.Reassurances() - int64(fewest), left > 0
 	})
 	importErr := d.donor.CheckImportsHandedOn(ctx)
 	for began := time.Now(); importErr != nil && time.Since(began) < patience && ctxtime.Sleep(ctx, importRetry); {

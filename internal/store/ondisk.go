@@ -27,7 +27,7 @@ func (s *Store) VerifyOnDisk(hash manifest.Hash) error {
 	if e.link != nil {
 		limit := drivePatience * time.Duration(1+e.slice.Bytes/scanBytes)
 		_, err = ctxtime.Within(&e.link.table.drive.Guard, limit, func() (any, error) {
-			_, _, err := sampleOnDisk(e.slice, e.link.table.Paths, e.link.Extents, 0)
+			_, err := verifyInFiles(e.slice, e.link.table.Paths, e.link.Extents)
 			return nil, err
 		})
 		return s.handleError(e, err)
@@ -51,7 +51,7 @@ func (o *Origin) VerifyOnDisk(h manifest.Hash) error {
 		}
 		index := int(refs[0].Index)
 		slice = s.Manifest.Slice(index)
-		if _, _, err = sampleOnDisk(slice, s.Paths, s.Manifest.Extents(index), 0); err == nil {
+		if _, err = verifyInFiles(slice, s.Paths, s.Manifest.Extents(index)); err == nil {
 			return nil
 		}
 	}
@@ -60,9 +60,32 @@ func (o *Origin) VerifyOnDisk(h manifest.Hash) error {
 	return sliceError(h, err)
 }
 
-// sampleOnDisk verifies a slice that lies in the files which are now at some paths. It returns the slice's chunk hashes, and the chunk
-// that has a given byte. It computes those hashes itself, since the operator's folder drops those of a retired version.
-func sampleOnDisk(slice manifest.Slice, paths []string, extents []manifest.Extent, offset int) (hashes manifest.ChunkHashes, sampled []byte, _ error) {
+// verifyInFiles verifies a slice that lies in the files which are now at some paths, and returns its chunk hashes. It computes those
+// itself, since the operator's folder drops those of a retired version.
+func verifyInFiles(slice manifest.Slice, paths []string, extents []manifest.Extent) (manifest.ChunkHashes, error) {
+	var sums []byte
+	buf := make([]byte, min(slice.Bytes, max(1, scanBytes/slice.ChunkBytes)*slice.ChunkBytes))
+	err := readFromDisk(paths, extents, func(r io.ReaderAt) error {
+		for start := 0; start < slice.Bytes; start += len(buf) {
+			data := buf[:min(len(buf), slice.Bytes-start)]
+			if _, err := r.ReadAt(data, int64(start)); err != nil {
+				return err
+			}
+			for chunk := range slices.Chunk(data, slice.ChunkBytes) {
+				sum := manifest.Sum(chunk)
+				sums = append(sums, sum[:]...)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return manifest.ChunkHashes{}, err
+	}
+	return slice.VerifyHashes(sums)
+}
+
+// readFromDisk calls read with what the disk has of a slice that lies in the files which are now at some paths.
+func readFromDisk(paths []string, extents []manifest.Extent, read func(io.ReaderAt) error) error {
 	files := make([]io.ReaderAt, len(paths))
 	for _, e := range extents {
 		if e.File == manifest.Zeros || files[e.File] != nil {
@@ -70,26 +93,10 @@ func sampleOnDisk(slice manifest.Slice, paths []string, extents []manifest.Exten
 		}
 		f, err := os.Open(paths[e.File])
 		if err != nil {
-			return hashes, nil, err
+			return err
 		}
 		defer f.Close()
 		files[e.File] = bypassCache(f)
 	}
-	var sums []byte
-	buf := make([]byte, min(slice.Bytes, max(1, scanBytes/slice.ChunkBytes)*slice.ChunkBytes))
-	for start := 0; start < slice.Bytes; start += len(buf) {
-		data := buf[:min(len(buf), slice.Bytes-start)]
-		if err := manifest.ReadExtents(files, extents, int64(start), data); err != nil {
-			return hashes, nil, err
-		}
-		for chunk := range slices.Chunk(data, slice.ChunkBytes) {
-			if len(sums)/manifest.HashBytes == offset/slice.ChunkBytes {
-				sampled = slices.Clone(chunk)
-			}
-			sum := manifest.Sum(chunk)
-			sums = append(sums, sum[:]...)
-		}
-	}
-	hashes, err := slice.VerifyHashes(sums)
-	return hashes, sampled, err
+	return read(extentReader[io.ReaderAt]{files, extents})
 }

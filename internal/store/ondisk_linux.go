@@ -27,6 +27,10 @@ type directFile struct {
 	file   *os.File
 	direct bool
 	buf    []byte
+	// lastBlock is the block with which the last read ended, at lastBlockEnd. Weights are not aligned, so the next read
+	// usually begins within it, and to read it again would take a hard disk a whole turn.
+	lastBlock    []byte
+	lastBlockEnd int64
 }
 
 func (d *directFile) dropPages() {
@@ -54,7 +58,18 @@ func (d *directFile) readAligned(p []byte, offset int64) (int, error) {
 		d.buf = make([]byte, length+directAlignment)
 		d.buf = d.buf[directAlignment-uintptr(unsafe.Pointer(unsafe.SliceData(d.buf)))%directAlignment:]
 	}
-	n, err := d.file.ReadAt(d.buf[:length], offset-int64(skip))
+	start := offset - int64(skip)
+	kept := 0
+	if start+directAlignment == d.lastBlockEnd {
+		kept = copy(d.buf, d.lastBlock)
+	}
+	n, err := d.file.ReadAt(d.buf[kept:length], start+int64(kept))
+	n += kept
+	d.lastBlockEnd = 0
+	if n == length && n > 0 {
+		d.lastBlock = d.buf[n-directAlignment : n]
+		d.lastBlockEnd = start + int64(n)
+	}
 	if n = copy(p, d.buf[min(skip, n):n]); n < len(p) {
 		return n, cmp.Or(err, io.EOF)
 	}

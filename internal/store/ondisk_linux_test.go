@@ -17,7 +17,7 @@ func TestADirectReadGivesAnyRangeOfAFile(t *testing.T) {
 	want(t, err, nil)
 	defer f.Close()
 	r := bypassCache(f)
-	for _, span := range [][2]int{{0, 1}, {4095, 4097}, {4096, 8192}, {5, len(data)}, {len(data) - 1, len(data)}} {
+	for _, span := range [][2]int{{0, 1}, {4095, 4097}, {4096, 8192}, {100, 4200}, {4200, 4300}, {4300, 9000}, {5, len(data)}, {len(data) - 1, len(data)}} {
 		got := make([]byte, span[1]-span[0])
 		if _, err := r.ReadAt(got, int64(span[0])); err != nil || !bytes.Equal(got, data[span[0]:span[1]]) {
 			t.Errorf("bytes %v came wrong: %v", span, err)
@@ -38,7 +38,7 @@ func TestAProofRestsOnTheDiskAndNotOnTheCache(t *testing.T) {
 	s := openDir(t, filepath.Join(drive, "slices"), Options{})
 	mustAdd(t, s, x)
 	asUsersFile := func() error {
-		_, _, err := sampleOnDisk(x.Slice, []string{FileOf(s.Dir(), x.Slice).Path}, linkAt(x, 0).Extents, 0)
+		_, err := verifyInFiles(x.Slice, []string{FileOf(s.Dir(), x.Slice).Path}, linkAt(x, 0).Extents)
 		return err
 	}
 	want(t, asUsersFile(), nil)

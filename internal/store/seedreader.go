@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -16,6 +17,8 @@ import (
 // The slices of replaced versions are neither Durable nor in List, since nobody reports those to a tracker.
 type SeedReader struct {
 	*Origin
+
+	reads atomic.Int64
 
 	// replacedMu guards the fields below, and is never held while a file is touched.
 	replacedMu sync.Mutex
@@ -115,8 +118,12 @@ func (r *SeedReader) Hashes(slice manifest.Slice) (hashes manifest.ChunkHashes, 
 	return hashes, err
 }
 
+// Reads counts the calls of ReadChunks.
+func (r *SeedReader) Reads() int64 { return r.reads.Load() }
+
 // ReadChunks implements Reader.
 func (r *SeedReader) ReadChunks(slice manifest.Slice, first, count int, buf []byte) (data []byte, err error) {
+	r.reads.Add(1)
 	if r.Origin.Has(slice.Hash) || !inRange(slice, first, count) {
 		return r.Origin.ReadChunks(slice, first, count, buf)
 	}

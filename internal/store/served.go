@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,17 +20,13 @@ const (
 	// maxRetiredRecords is how many retired versions a seed remembers the files of.
 	maxRetiredRecords = 32
 	recordSuffix      = ".json"
-	// retiredReaders bounds the reads that a hung drive can hold, and readerPatience is how long another waits for its turn.
-	retiredReaders = 8
-	readerPatience = 3 * time.Second
 )
 
 // Served remembers where the files are of the versions that a seed has served, so that it can go on being a witness for a version
 // that is retired. It holds no file open, so an operator who deletes one gets the disk back. It is safe for concurrent use.
 type Served struct {
-	dir     string
-	readers chan struct{}
-	syncer  fileSyncer
+	dir    string
+	syncer fileSyncer
 
 	mu sync.Mutex
 	// versions lists the listed versions, and then the retired ones, the latest first. It is replaced, and never changed.
@@ -44,7 +41,7 @@ type servedRecord struct {
 
 // OpenServed reads the records in dir. It passes over any that is damaged, since donors then only keep that version for longer.
 func OpenServed(dir string) *Served {
-	s := &Served{dir: dir, readers: make(chan struct{}, retiredReaders)}
+	s := &Served{dir: dir}
 	listedAt := make(map[*manifest.Manifest]time.Time)
 	files, _ := os.ReadDir(dir)
 	for _, file := range files {
@@ -110,28 +107,35 @@ func (s *Served) Find(hash manifest.Hash) (manifest.Slice, bool) {
 	return manifest.Slice{}, false
 }
 
-// Sample verifies all of a slice in the files that are now at the paths of some version, and syncs those. It returns the slice's chunk
-// hashes, and the chunk that has a given byte.
-func (s *Served) Sample(hash manifest.Hash, offset int) (hashes manifest.ChunkHashes, chunk []byte, err error) {
-	select {
-	case s.readers <- struct{}{}:
-		defer func() { <-s.readers }()
-	case <-time.After(readerPatience):
-		return hashes, nil, os.ErrDeadlineExceeded
-	}
-	err = ErrMissing
-	for _, v := range s.list() {
-		if refs := v.Manifest.Refs(hash); len(refs) > 0 && err != nil {
-			hashes, chunk, err = s.sampleOf(v, int(refs[0].Index), offset)
+// Verify verifies all of a slice in the files that are now at the paths of some version, and syncs those. It returns the slice's chunk hashes.
+func (s *Served) Verify(hash manifest.Hash) (hashes manifest.ChunkHashes, err error) {
+	err = s.tryEach(hash, func(v Source, index int) (err error) {
+		if hashes, err = verifyInFiles(v.Manifest.Slice(index), v.Paths, v.Manifest.Extents(index)); err != nil {
+			return err
 		}
-	}
-	return hashes, chunk, err
+		return s.syncer.sync(v.Paths) // The sync comes last, because the file may have been written to during the reading.
+	})
+	return hashes, err
 }
 
-func (s *Served) sampleOf(v Source, index, offset int) (manifest.ChunkHashes, []byte, error) {
-	hashes, sampled, err := sampleOnDisk(v.Manifest.Slice(index), v.Paths, v.Manifest.Extents(index), offset)
-	if err == nil { // The sync comes last, because the file may have been written to during the reading.
-		err = s.syncer.sync(v.Paths)
+// ReadChunk reads and verifies one chunk of the slice whose hashes Verify has returned.
+func (s *Served) ReadChunk(hashes manifest.ChunkHashes, chunk int) (data []byte, err error) {
+	err = s.tryEach(hashes.Slice().Hash, func(v Source, index int) error {
+		return readFromDisk(v.Paths, v.Manifest.Extents(index), func(r io.ReaderAt) (err error) {
+			data, err = readChunks(r, hashes.OnOneCore(), chunk, 1, nil)
+			return err
+		})
+	})
+	return data, err
+}
+
+// tryEach calls do with each version that has a slice, and the slice's index there, until a call succeeds.
+func (s *Served) tryEach(hash manifest.Hash, do func(v Source, index int) error) error {
+	err := ErrMissing
+	for _, v := range s.list() {
+		if refs := v.Manifest.Refs(hash); len(refs) > 0 && err != nil {
+			err = do(v, int(refs[0].Index))
+		}
 	}
-	return hashes, sampled, err
+	return err
 }

@@ -13,10 +13,10 @@ func TestARetiredVersionIsProvedOnlyFromAFileThatIsSynced(t *testing.T) {
 	s := OpenServed(t.TempDir())
 	want(t, s.SetListed([]Source{source}), nil)
 	want(t, s.SetListed(nil), nil)
-	_, _, err := s.Sample(samples[0].Hash, 0)
+	_, err := s.Verify(samples[0].Hash)
 	want(t, err, nil)
 	s.syncer.syncPath = func(string) error { return syscall.EIO }
-	_, _, err = s.Sample(samples[0].Hash, 0)
+	_, err = s.Verify(samples[0].Hash)
 	want(t, err, syscall.EIO)
 }
 

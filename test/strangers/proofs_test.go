@@ -3,7 +3,6 @@
 package strangers
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -29,28 +28,6 @@ func TestStrangersUseUpOnlyTheirOwnProofs(t *testing.T) {
 	}
 	if err := audit.Examine(t.Context(), s.stranger("127.8.0.1"), claim); err != nil {
 		t.Errorf("an honest examiner got no proof: %v", err)
-	}
-}
-
-func TestStrangersUseUpOnlyTheirOwnReadings(t *testing.T) {
-	t.Parallel()
-	s := newSwarm(t)
-	m := s.publish("m", 1, shape{2, 30, 2, 1000})
-	claim := audit.Claim{Peer: s.seed.Self()}
-	for i := range wire.MaxSpots {
-		claim.Samples = append(claim.Samples, audit.Sample{Ref: m.Ref(i), Slice: m.Slice(i)})
-	}
-	h := s.stranger("127.9.0.1")
-	s.await("the stranger is refused", func() bool {
-		for range 8 {
-			if _, err := audit.ExamineWitness(t.Context(), h, claim); errors.As(err, new(*audit.ExcusedError)) {
-				return true
-			}
-		}
-		return false
-	})
-	if testimony, err := audit.ExamineWitness(t.Context(), s.stranger("127.8.0.1"), claim); len(testimony.Proved) < wire.MaxSpots {
-		t.Errorf("an honest examiner got %d proofs: %v", len(testimony.Proved), err)
 	}
 }
 

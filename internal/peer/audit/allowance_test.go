@@ -53,3 +53,18 @@ func TestProofsOnTheLANTakeNothingOfTheCap(t *testing.T) {
 		}
 	})
 }
+
+func TestASeedsAllowanceEndsForOneNetworkAndNotForAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		allowances := []allowance{seedsAllowance(nil)}
+		for _, subnet := range []string{"198.51.100.0/24", "203.0.113.0/24"} {
+			readings := 0
+			for readings < 2000 && spend(allowances, netip.MustParsePrefix(subnet)) != nil {
+				readings++
+			}
+			if readings != 1024 {
+				t.Errorf("%s got %d readings at once", subnet, readings)
+			}
+		}
+	})
+}

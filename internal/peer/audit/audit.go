@@ -26,6 +26,9 @@ import (
 // Timeout is how long a peer has to prove a claim. It allows for a slow disk, and a slow uplink that many others are sharing.
 const Timeout = 30 * time.Second
 
+// QuestionBytes is the most that a witness reads for one challenge, except that it finishes the slice which crosses that limit.
+const QuestionBytes = 128 << 20
+
 // maxPathBytes bounds the message that carries a proof's hashes. A slice of the largest size needs about half of it.
 const maxPathBytes = 4096
 
@@ -41,7 +44,11 @@ var ErrSlow = errors.New("the peer proves its slices too slowly to be waited for
 
 // ExcusedError reports a peer that declined to prove a slice just now, because it
 // is asked too often or has only just dropped the slice. It does not count as a failed audit.
-type ExcusedError struct{ Ref manifest.Ref }
+type ExcusedError struct {
+	Ref manifest.Ref
+	// RetryAfter, unless it is zero, means that the peer is reading for others, and keeps a place for an asker that comes back then.
+	RetryAfter time.Duration
+}
 
 func (e *ExcusedError) Error() string {
 	return fmt.Sprintf("the peer cannot prove just now that it has slice %v, which does not count as a failed audit", e.Ref)
@@ -164,7 +171,7 @@ func checkAnswer(r *wire.Reader, s Sample, offset int, whole bool) (custody wire
 			return custody, nil
 		case *wire.Refuse:
 			if m.Busy {
-				return custody, &ExcusedError{s.Ref}
+				return custody, &ExcusedError{s.Ref, time.Duration(min(m.RetryAfterMs, maxRetryAfter.Milliseconds())) * time.Millisecond}
 			}
 			return custody, errRefused
 		default:

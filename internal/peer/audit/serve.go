@@ -2,14 +2,12 @@ package audit
 
 import (
 	"context"
-	"errors"
-	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -26,9 +24,6 @@ const (
 	samplesPerS = 4
 	sampleBurst = 64
 )
-
-// maxReaders is how many slices a witness reads at a time. Each read that waits for the disk occupies a thread.
-const maxReaders = 8
 
 // Node describes the node that answers challenges.
 type Node struct {
@@ -63,11 +58,17 @@ type prover struct {
 	inventories *network.SubnetLimiter
 	// allowances are spent in turn. The second is only for those whom the operator trusts.
 	allowances []allowance
-	readers    chan struct{}
+	readings   *readingQueue
+	// sampled counts the chunks that have been read from holdings for proofs.
+	sampled atomic.Int64
 }
 
 // Serve makes host answer challenges from the slices in holdings.
 func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, node Node) {
+	host.Handle(network.Proof, newProver(host, meta, holdings, node).serve)
+}
+
+func newProver(host *network.Host, meta *metadata.Store, holdings store.Reader, node Node) *prover {
 	if node.Custody == nil {
 		node.Custody = func(manifest.Hash) wire.Custody { return wire.Custody{} }
 	}
@@ -79,12 +80,12 @@ func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, node
 		samples:     network.NewSubnetLimiter(samplesPerS, sampleBurst),
 		inventories: network.NewSubnetLimiter(inventoryUnitsPerS, inventoryBurst),
 		allowances:  []allowance{smallAllowance(node.Upload), trustedAllowance(node.Upload)},
-		readers:     make(chan struct{}, maxReaders),
 	}
+	p.readings = newReadingQueue(p.verify, p.uploads)
 	if host.Self().Role == wire.Seed {
 		p.allowances[0] = seedsAllowance(node.Upload)
 	}
-	host.Handle(network.Proof, p.serve)
+	return p
 }
 
 func (p *prover) serve(conn network.Conn) {
@@ -146,84 +147,6 @@ func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.M
 	return messages
 }
 
-// testify answers a donor that wants to delete its own copies. Each slice's answer is sent as soon as the slice has been read.
-func (p *prover) testify(ctx context.Context, to network.Conn, c *wire.Challenge) error {
-	allowances := p.allowances
-	if signed := p.meta.Catalog(); !signed.Trusts(signed.Credential(to.Remote(), catalog.Key(to.Ticket()))) {
-		allowances = allowances[:1]
-	}
-	for i, spot := range c.Spots {
-		slice, read := p.reading(c, i)
-		// A donor that leaves may ask about many slices that this donor lacks, which costs no reading. Others count those
-		// questions too, since what they hold tells of their owners' chats.
-		var spent *allowance
-		if read != nil || !p.node.Keeper() {
-			if spent = spend(allowances, to.Subnet()); spent == nil {
-				return wire.Write(to, &wire.Refuse{Ref: spot.Ref, Busy: true})
-			}
-		}
-		answer := []wire.Message{&wire.Refuse{Ref: spot.Ref}}
-		if read != nil && spot.Offset < slice.Bytes {
-			if err := spent.charge(ctx, to.Subnet(), slice.Bytes, p.host.OnLAN(to)); err != nil {
-				return err
-			}
-			custody := p.node.Custody(slice.Hash)
-			made, err := read()
-			if errors.Is(err, os.ErrDeadlineExceeded) { // A plain refusal would say that this node lacks the slice.
-				return wire.Write(to, &wire.Refuse{Ref: spot.Ref, Busy: true})
-			}
-			// An import takes the place of the node's own file if that goes during the reading.
-			custody.Imported = custody.Imported || p.node.Custody(slice.Hash).Imported
-			if err == nil {
-				verified := &wire.Verified{Ref: spot.Ref, Custody: custody}
-				answer = append([]wire.Message{verified}, made.messages(slice, spot)...)
-			}
-		}
-		if err := wire.Write(to, answer...); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// reading returns the slice of a challenge's spot i, and a function that verifies all of it and makes the proof. The function is nil
-// if the challenger may not rely on this node for that slice.
-func (p *prover) reading(c *wire.Challenge, i int) (manifest.Slice, func() (proof, error)) {
-	spot := c.Spots[i]
-	slice, known := p.meta.KeptSlice(spot.Ref)
-	if !known && i < len(c.Hashes) && p.node.Find != nil {
-		slice, known = p.node.Find(c.Hashes[i])
-	}
-	if known && p.keeps(c, slice) {
-		return slice, func() (proof, error) {
-			made, err := p.prove(slice, spot.Offset)
-			if err == nil {
-				err = p.verify(slice)
-			}
-			if err == nil { // Reopening syncs the file, which may have been written to during the reading.
-				err = p.holdings.Reopen(slice.Hash)
-			}
-			// The last step is to ask again whether the slice is kept, because its deletion may have begun during the reading.
-			if err == nil && !p.keeps(c, slice) {
-				err = store.ErrMissing
-			}
-			return made, err
-		}
-	}
-	if p.node.Served != nil && i < len(c.Hashes) && !c.Keeper {
-		if slice, known := p.node.Served.Find(c.Hashes[i]); known {
-			return slice, func() (proof, error) {
-				hashes, chunk, err := p.node.Served.Sample(slice.Hash, spot.Offset)
-				if err != nil {
-					return proof{}, err
-				}
-				return prove(hashes, chunk, spot.Offset), nil
-			}
-		}
-	}
-	return manifest.Slice{}, nil
-}
-
 // keeps reports whether the challenger may rely on this node's copy of a slice. A deletion that ends between the checks has made
 // the slice cease to be durable, so that check comes last.
 func (p *prover) keeps(c *wire.Challenge, slice manifest.Slice) bool {
@@ -250,23 +173,13 @@ func (p proof) messages(slice manifest.Slice, spot wire.Spot) []wire.Message {
 	}
 }
 
-// verify reads all of a slice from the disk.
-func (p *prover) verify(slice manifest.Slice) error {
-	select {
-	case p.readers <- struct{}{}:
-		defer func() { <-p.readers }()
-		return p.holdings.VerifyOnDisk(slice.Hash)
-	case <-time.After(Timeout):
-		return os.ErrDeadlineExceeded
-	}
-}
-
 // read makes the proof for one position in a slice, from the chunk that is on the disk.
 func (p *prover) read(slice manifest.Slice, offset int) (proof, error) {
 	hashes, err := p.holdings.Hashes(slice)
 	if err != nil {
 		return proof{}, err
 	}
+	p.sampled.Add(1)
 	chunk, err := p.holdings.ReadChunks(slice, offset/slice.ChunkBytes, 1, nil)
 	if err != nil {
 		return proof{}, err

@@ -3,14 +3,11 @@ package donor
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"iter"
 	"maps"
-	"slices"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
@@ -18,12 +15,8 @@ import (
 )
 
 const (
-	// witnessBatchBytes is roughly the most that one challenge asks a witness to read, so that a slow disk can answer in time.
-	witnessBatchBytes = 128 << 20
 	// relookEvery is how often the other copies are looked up while proofs trickle in, as those of a web server do.
 	relookEvery = time.Second
-	// excusePause is how long a witness is left alone after it has said that it is asked too often.
-	excusePause = time.Second / 2
 )
 
 // judge says whether a slice may be deleted for a purpose, by what the donor knows now.
@@ -98,7 +91,16 @@ func (d *Donor) deleteProved(ctx context.Context, e errand, purpose retain.Purpo
 		lackingBytes = d.forcedBytes
 	}
 	left := e.samples
-	for heard := time.Now(); len(left) > 0 && err == nil && lackingBytes() > 0; {
+	// An order or the owner is waiting, so a witness that is asked too often is waited for. Shedding leaves that to its next round.
+	excuses := newExcuses(patience)
+	if purpose == retain.Shed {
+		excuses.patience = 0
+	}
+	// A forced donor cannot wait long, and a search for room turns to other anchors first.
+	if d.isSeed(e.Peer.ID) && purpose != retain.Force && patience >= witnessTimeout {
+		excuses.inLine = &d.reassurances
+	}
+	for len(left) > 0 && err == nil && lackingBytes() > 0 {
 		if left = e.progress.reorder(left); len(left) == 0 {
 			break
 		}
@@ -130,17 +132,7 @@ func (d *Donor) deleteProved(ctx context.Context, e errand, purpose retain.Purpo
 				}
 			}
 		}
-		// An order or the owner is waiting, so a witness that is asked too often is waited for. Shedding leaves that to its next round.
-		if excused, ok := errors.AsType[*audit.ExcusedError](err); ok && purpose != retain.Shed {
-			batch = batch[:slices.IndexFunc(batch, func(s audit.Sample) bool { return s.Ref == excused.Ref })]
-			if (len(batch) > 0 || time.Since(heard) <= patience) && ctxtime.Sleep(ctx, excusePause) {
-				err = nil
-			}
-		}
-		if len(batch) > 0 {
-			heard = time.Now()
-		}
-		left = left[len(batch):]
+		left, err = excuses.after(ctx, left, len(batch), err)
 	}
 	return provedAny, err
 }
@@ -148,7 +140,7 @@ func (d *Donor) deleteProved(ctx context.Context, e errand, purpose retain.Purpo
 // firstBatch returns as many of the samples as one challenge may have.
 func firstBatch(samples []audit.Sample) []audit.Sample {
 	n := 0
-	for bytes := 0; n < min(len(samples), wire.MaxHashedSpots) && bytes < witnessBatchBytes; n++ {
+	for bytes := 0; n < min(len(samples), wire.MaxHashedSpots) && bytes < audit.QuestionBytes; n++ {
 		bytes += samples[n].Slice.Bytes
 	}
 	return samples[:n]

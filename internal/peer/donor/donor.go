@@ -73,7 +73,8 @@ type Donor struct {
 	unwritable rate.Sometimes
 
 	stored, evicted, failed, sacrificed atomic.Int64
-	// reassurances counts the times that the tracker has said that other donors are still fetching this one's slices.
+	// reassurances counts the times that the tracker has said that other donors are still fetching this one's slices, or a seed
+	// that it keeps this donor's place in its line for proofs.
 	reassurances atomic.Int64
 	// vacancy is nil until the owner wants all the disk back.
 	vacancy atomic.Pointer[vacancy]
@@ -200,7 +201,8 @@ func (d *Donor) Run(ctx context.Context) error {
 	}
 }
 
-// Reassurances returns a count that grows while the tracker sees other donors fetching the slices of this one, which is leaving.
+// Reassurances returns a count that grows while the tracker sees other donors fetching the slices of this one, which is leaving,
+// and while it waits its turn for a seed's proofs.
 func (d *Donor) Reassurances() int64 { return d.reassurances.Load() }
 
 func signal(c chan<- struct{}) {

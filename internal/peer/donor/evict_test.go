@@ -147,6 +147,7 @@ func TestSilentWitnessIsPassedOver(t *testing.T) {
 	if r[4].Store.Has(m.Slice(0).Hash) {
 		t.Error("a fourth witness did not stand in")
 	}
+	donor.RememberSilence(r[4].Donor) // On a slow machine, the other evictions may outlast the donor's memory.
 	for i := 1; i < m.Len(); i++ {
 		evict(t, r[4], m.Ref(i), r[:4]...)
 	}

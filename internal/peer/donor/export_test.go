@@ -56,6 +56,16 @@ func ShedOnto(ctx context.Context, d *Donor, witness wire.Peer) {
 	d.deleteProved(ctx, e, retain.Shed, witnessTimeout)
 }
 
+// RememberSilence keeps the donor from ever forgetting the witnesses that it now takes for silent.
+func RememberSilence(d *Donor) {
+	silent := &d.leaders.silent
+	silent.mu.Lock()
+	defer silent.mu.Unlock()
+	for id := range silent.since {
+		silent.since[id] = time.Now().Add(24 * time.Hour)
+	}
+}
+
 // OutwaitManifests makes the donor stop expecting the manifests that it lacks.
 func OutwaitManifests(d *Donor) {
 	d.missing.Store(&missingSince{d.cfg.Metadata.Catalog().Version, time.Now().Add(-manifestPatience)})

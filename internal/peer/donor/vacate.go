@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
@@ -202,21 +201,16 @@ func (d *Donor) unprovedBy(ctx context.Context, origin retain.Anchor, samples []
 		return d.unprovedOnWeb(ctx, origin, samples)
 	}
 	proved := make(map[manifest.Hash]bool)
-	for left, heard := samples, time.Now(); len(left) > 0 && time.Since(heard) < challengeTimeout; {
+	excuses := newExcuses(challengeTimeout)
+	excuses.inLine = &d.reassurances
+	var err error
+	for left := samples; len(left) > 0 && err == nil; {
 		batch := firstBatch(left)
-		err := d.askAnchor(ctx, errand{Anchor: origin, samples: batch}, challengeTimeout, func(proof retain.Proof) bool {
+		err = d.askAnchor(ctx, errand{Anchor: origin, samples: batch}, challengeTimeout, func(proof retain.Proof) bool {
 			proved[proof.Hash] = true
 			return true
 		})
-		if excused, ok := errors.AsType[*audit.ExcusedError](err); ok && ctxtime.Sleep(ctx, excusePause) {
-			batch = batch[:slices.IndexFunc(batch, func(s audit.Sample) bool { return s.Ref == excused.Ref })]
-		} else if err != nil {
-			break
-		}
-		if len(batch) > 0 {
-			heard = time.Now()
-		}
-		left = left[len(batch):]
+		left, err = excuses.after(ctx, left, len(batch), err)
 	}
 	return slices.DeleteFunc(samples, func(s audit.Sample) bool { return proved[s.Slice.Hash] })
 }

@@ -1,0 +1,31 @@
+# How a witness answers many donors at once
+
+**Decision.** A witness has one queue of readings. A reading answers every question that came before it began. A question that cannot be answered in good time is told when to come back, and a donor waits for its turn at a seed. This stands.
+
+**Problem.** Where nobody is enrolled, the seed reads a whole slice for each copy that any donor deletes. With its file on a hard disk, 60 donors that shrank freed 2 of 14,460 MB in 150 s, and all 60 `leave`s failed.
+Eight readers shared the disk's arm, and up to 30 s of readings waited behind them. Askers gave up after 8 s or 25 s, their readings ran all the same, and they asked again. So every reading ended too late.
+
+| option | why, or why not |
+|---|---|
+| only drop abandoned readings | with 60 askers of 20 MB slices, each still waits 10 s a slice, beyond its patience. With 600 no proof would be fresh |
+| a signed, short-lived list of verified slices | a proof would then rest on a reading from before its question, which is a weaker rule |
+| say "busy", with no line | whoever has just been answered asks again first, and one network can keep every other out |
+| **share readings, admit by the backlog, and keep a line** | below |
+
+**Results.** `test/outside/disk/proofs-jam-the-seeds-disk.py` simulates a disk of 120 MB/s and 10 ms a seek under ext4. These are single runs on three busy cores. The times include about 30 s of handing over, in which little is proved.
+
+| 60 donors leave | freed | the seed's disk |
+|---|---|---|
+| all with the same 240 MB, before | nothing | 47 MB/s |
+| the same, with the queue | 14,460 MB in 150 s | 44 MB/s |
+| each with 80 MB of 1.2 GB, with the queue and the kept block | 4,808 MB in 64 s, and 125 MB/s once under way | 102 MB/s |
+
+**A wrong guess.** We blamed the disk's 47 MB/s on the eight readers, but one reader got 44. Weights are not aligned, so each direct read of a megabyte began in the last block of the one before, which cost a seek. The reader now keeps that block. A real drive's own cache may hide that cost.
+
+**What keeps the rule.** The sample, the sync and the last look at whether the witness keeps the slice are still each asker's own. A reading that began before a question never answers it.
+
+**Limits.**
+
+- A donor that is not trusted waits one round of the line for each question, even for a repair's room.
+- Only a seed is believed when it says to come back, or a stranger could keep a donor waiting for ever. A seed stops saying so once no reading has ended for 30 s.
+- Readings are taken in the models' order, but only among those that are being waited for. A donor still asks in its order of deletion.
