@@ -67,6 +67,9 @@ func TestLimitsChangeWhileANodeRuns(t *testing.T) {
 	m.run("config", "--unset", "max-download")
 	pull.succeed()
 
+	// An export fills the cache too, but what it fetches is not kept.
+	m.run("rm", model)
+	m.run("export", model, filepath.Join(t.TempDir(), "model.gguf"))
 	m.daemon("serve")
 	m.run("config", "cache", share(0.5))
 	eventually(t, "the cache has shrunk", func() bool { return m.heldBytes(wire.Chatter) <= modelBytes/2 })

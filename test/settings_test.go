@@ -121,7 +121,7 @@ func TestALoweredCacheIsTrimmedWithoutAChat(t *testing.T) {
 	s := newSwarm(t)
 	for _, donates := range []bool{false, true} {
 		m := s.volunteer()
-		m.run("pull", "--all", model)
+		m.run("export", model, filepath.Join(t.TempDir(), "model.gguf")) // This fills the cache, and keeps nothing.
 		if donates {
 			m.donate(0.1)
 		}

@@ -60,7 +60,7 @@ the file also counts as one of the swarm's copies, until it changes.`,
 			})
 		},
 	}
-	cmd.Flags().BoolVar(&copies, "copy", false, "copy the weights, so that the file is not needed afterwards")
+	cmd.Flags().BoolVar(&copies, "copy", false, "copy the weights, and keep them until kestrel rm, so that the file is not needed afterwards")
 	cmd.Flags().BoolVar(&scan, "scan", false, "look for the swarm's models among those that other programs have downloaded")
 	env.node.declareChatter(cmd)
 	env.declareJSON(cmd)

@@ -17,6 +17,9 @@ func newListCommand(env *environment) *cobra.Command {
 		Use:     "list",
 		Aliases: []string{"ls"},
 		Short:   "List the swarm's models, and how much of each is on this machine",
+		Long: `List shows the swarm's models, and how much of each is on this machine. A model is marked as kept if you have
+saved it with kestrel pull --all, pull --background or import --copy. Only kestrel rm deletes such a model.
+The weights of the others make way when room is needed.`,
 		Example: "  kestrel list --json",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -40,6 +43,9 @@ func reportModels(env *environment, models []inventory.Model) error {
 		fmt.Fprintln(w, "NAME\tENGINE\tSIZE\tON THIS MACHINE")
 		for _, m := range models {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s", m.Ref(), m.Engine, units.Bytes(m.Bytes), localShare(m))
+			if m.Kept {
+				fmt.Fprint(w, ", kept")
+			}
 			if m.Retired != "" {
 				fmt.Fprintf(w, ", %s by the operator", m.Retired)
 			}

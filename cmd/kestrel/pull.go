@@ -23,6 +23,9 @@ func newPullCommand(env *environment) *cobra.Command {
 it downloads the whole model, so that any chat works offline. If a pull is interrupted, the next one resumes
 it. Pull reads the weights that are here already, and downloads any damaged ones again.
 
+With --all or --background the model is kept: its weights never make way for another's, even if the pull is
+interrupted or cancelled. Only kestrel rm deletes them.
+
 With --background, pull returns at once. A running kestrel serve or kestrel donate then downloads the whole
 model whenever your connection is idle, at a lower priority than anyone's chat, and continues after a restart.
 It follows a new version that has mostly the same weights, and stops at any other.
@@ -48,7 +51,7 @@ To see how far it has got, run kestrel list.`,
 			})
 		},
 	}
-	cmd.Flags().BoolVar(&all, "all", false, "fetch the whole model")
+	cmd.Flags().BoolVar(&all, "all", false, "fetch the whole model, and keep it until kestrel rm")
 	cmd.Flags().BoolVar(&background, "background", false, "fetch the whole model while your connection is idle, and do not wait for it")
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "stop fetching the model in the background")
 	cmd.MarkFlagsMutuallyExclusive("background", "cancel")

@@ -63,6 +63,7 @@ func startVolunteer(n *Node) (*Volunteer, error) {
 func asCache(opts store.Options, dataDir string) store.Options {
 	opts.Evict = true
 	opts.OrderFile = filepath.Join(dataDir, lastUsedFile)
+	opts.LoadKept = chatter.KeptRecord(dataDir).Load
 	opts.CheckCap = func(s *store.Store, capBytes int64) error {
 		return chatter.CheckCache(dataDir, s.Dir(), capBytes, s.Imports.Imported)
 	}

@@ -65,8 +65,13 @@ func (c *Cache) PassThrough(hashes ...manifest.Hash) (evict func()) {
 	return func() { c.evictAmong(hashes, retain.Cache.EndPass) }
 }
 
-// DropImported deletes the store's own copies of those of some slices that can be read from an imported file.
-func (c *Cache) DropImported(hashes ...manifest.Hash) { c.evictAmong(hashes, retain.Cache.Redundant) }
+// DropImported deletes the store's own copies of those of some slices that can be read from an imported file. The slices of kept
+// versions stay, except those of the versions that the owner is giving up.
+func (c *Cache) DropImported(hashes []manifest.Hash, givenUp ...*manifest.Manifest) {
+	c.evictAmong(hashes, func(facts retain.Cache, hashes []manifest.Hash) []retain.Permit {
+		return facts.Redundant(hashes, givenUp...)
+	})
+}
 
 func (c *Cache) evictAmong(hashes []manifest.Hash, choose func(retain.Cache, []manifest.Hash) []retain.Permit) {
 	s := c.store
@@ -76,19 +81,24 @@ func (c *Cache) evictAmong(hashes []manifest.Hash, choose func(retain.Cache, []m
 }
 
 // Remove deletes slices for their owner, and forgets any imports of them. It returns how much disk space that has freed. It
-// deletes nothing if any of them is held. A slice whose file cannot be deleted stays in the store.
-func (c *Cache) Remove(hashes map[manifest.Hash]bool) (freedBytes int64, err error) {
+// deletes nothing if any of them is held. A slice whose file cannot be deleted stays in the store. So do the slices of kept versions,
+// except those of the versions that the owner is giving up.
+func (c *Cache) Remove(hashes map[manifest.Hash]bool, givenUp ...*manifest.Manifest) (freedBytes int64, err error) {
 	s := c.store
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	freeable := make(map[manifest.Hash]int64)
 	for h := range hashes {
 		freeable[h] = s.Room.FreeableBytes(h)
-		freedBytes += freeable[h]
 	}
 	permitted := false
+	removed := make(map[manifest.Hash]bool)
 	_, undeleted := s.delete(func() (permits []retain.Permit) {
-		permits, permitted = s.facts().Remove(maps.Keys(hashes))
+		permits, permitted = s.facts().Remove(maps.Keys(hashes), givenUp...)
+		for _, p := range permits {
+			removed[p.Hash()] = true
+			freedBytes += freeable[p.Hash()]
+		}
 		return permits
 	})
 	if !permitted {
@@ -103,7 +113,7 @@ func (c *Cache) Remove(hashes map[manifest.Hash]bool) (freedBytes int64, err err
 		return freedBytes, err
 	}
 	// The lists of imports come last, since shortening one needs room on the disk.
-	return freedBytes, s.Imports.forget(s.Imports.tables, hashes)
+	return freedBytes, s.Imports.forget(s.Imports.tables, removed)
 }
 
 // Trim evicts slices until the store is within its cap, or nothing more may go.
@@ -259,12 +269,14 @@ func (c *Cache) makeRoom(added footprint, evict bool, spared func(manifest.Hash)
 			err = fmt.Errorf("%w: the store has reached its size limit of %d bytes", ErrFull, s.opts.CapBytes)
 		case s.Room.meter.stuckWithin(freeingPatience):
 			err = errMeasureAgain
+			return nil
 		default:
 			err = fmt.Errorf("%w: the disk has only %d bytes free, and %d bytes must be left for other programs", ErrFull, freeBytes, s.opts.HeadroomBytes)
 			if stuck || len(c.snapshotted) > 0 {
 				err = fmt.Errorf("%w; deleting other weights would not free enough, as when a snapshot or a backup holds their files", err)
 			}
 		}
+		err = BlameKept(err, s.index.kept, s.index.keptBytes)
 		return nil
 	})
 	return cmp.Or(unrecorded, err)

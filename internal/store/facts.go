@@ -9,7 +9,7 @@ import (
 func (s *Store) facts() retain.Cache {
 	lists := &s.index.byState
 	return retain.Cache{
-		Files: lockedFiles{s}, Ledger: s.Cache.ledger,
+		Files: lockedFiles{s}, Ledger: s.Cache.ledger, Kept: s.index.kept,
 		Abandoned: &lists[abandoned].order, Filling: &lists[filling].order, Finished: &lists[whole].order,
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 )
 
 // An index is a store's record, in memory, of which slices it holds and in which order they may be
@@ -18,6 +19,9 @@ type index struct {
 	// quarantinedBytes is how much of the cap those files take. It leaves out any that is being replaced, so that the
 	// replacement can have its room.
 	quarantinedBytes int64
+	// kept lists the versions that a cache's owner keeps, and keptBytes is the size of their whole slices' own files.
+	kept      retain.Kept
+	keptBytes int64
 	// closed means that the store has been closed, so find fails.
 	closed bool
 }
@@ -78,6 +82,7 @@ func (x *index) setState(e *entry, to state) {
 	e.state = to
 	e.element = l.order.PushBack(e)
 	l.bytes += int64(e.slice.Bytes)
+	x.keptBytes += x.keptBytesOf(e)
 	x.quarantinedBytes -= x.quarantinedRoom(e.slice.Hash)
 	x.entries[e.slice.Hash] = e
 	x.quarantinedBytes += x.quarantinedRoom(e.slice.Hash)
@@ -91,6 +96,7 @@ func (x *index) remove(e *entry) {
 	l := &x.byState[e.state]
 	l.order.Remove(e.element)
 	l.bytes -= int64(e.slice.Bytes)
+	x.keptBytes -= x.keptBytesOf(e)
 	e.element = nil
 	x.quarantinedBytes -= x.quarantinedRoom(e.slice.Hash)
 	delete(x.entries, e.slice.Hash)

@@ -41,6 +41,7 @@ func (c *Cache) Rescan() {
 		return gone
 	})
 	var lists []string
+	foundSlices := false
 	s.mu.Lock()
 	c.listed = folder
 	for _, item := range listing {
@@ -48,6 +49,7 @@ func (c *Cache) Rescan() {
 		switch slice, final, ok := parseName(name); {
 		case ok && final && s.index.entries[slice.Hash] == nil && s.index.quarantined[slice.Hash] == nil:
 			s.restoreWhole(slice)
+			foundSlices = true
 			s.watchers.announce(Event{slice.Hash, Stored})
 		case strings.HasSuffix(name, indexSuffix) && !slices.ContainsFunc(s.Imports.tables, func(t *linkTable) bool { return t.name == name }):
 			lists = append(lists, name)
@@ -56,6 +58,9 @@ func (c *Cache) Rescan() {
 	s.mu.Unlock()
 	for _, name := range lists {
 		_ = s.Imports.loadLinks(name) // One that cannot be read is tried again next time.
+	}
+	if foundSlices {
+		c.loadKept()
 	}
 }
 

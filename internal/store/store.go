@@ -107,6 +107,9 @@ type Options struct {
 	// Models, if it is set, returns the models whose slices may be in the store, so that each one's dense weights are evicted
 	// after its experts. It is called before a slice is added, so it must be quick, and must not use the store.
 	Models func() []*manifest.Manifest
+	// LoadKept, if it is set, returns the versions that the owner keeps. It is given the store's folder, and what is in it. It is called
+	// when the store opens, and when a Rescan has found slices. It must not use the store.
+	LoadKept func(dir string, has func(manifest.Hash) bool) retain.Kept
 	// BeforeAdd, if it is set, is called before a slice gets a file in the folder, or is spared from eviction for a turn whose use
 	// is hidden, and never twice at once. If it returns an error, the slice is not stored.
 	BeforeAdd func(manifest.Hash) error
@@ -191,6 +194,7 @@ func open(d disk, opts Options) (*Store, error) {
 		d.Close()
 		return nil, fmt.Errorf("cannot open the folder that stores the slices: %w", err)
 	}
+	s.Cache.loadKept()
 	go s.commits.run()
 	return s, nil
 }

@@ -230,6 +230,13 @@ func (p *Process) apply(name, value string, force bool) (applied bool, _ error) 
 			return false, fmt.Errorf("disk cannot be set to %s, because %w", size, err)
 		}
 	}
+	if name == "cache" {
+		var size units.Bytes
+		_ = size.Set(value) // A bad size stays zero, and is refused below.
+		if err := p.cfg.Dir.CheckCache(size); err != nil {
+			return false, err
+		}
+	}
 	if err := settings.Change(p.cfg.Flags, flag, value); err != nil {
 		return false, err
 	}

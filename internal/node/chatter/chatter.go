@@ -172,6 +172,7 @@ func (c *Chatter) Show(ctx context.Context, model string) (inventory.Model, erro
 func (c *Chatter) describe(m *manifest.Manifest) inventory.Model {
 	model := c.cfg.Inventory.Describe(m)
 	model.Files = c.cfg.Store.Imports.FilesInUse(m.Contains)
+	model.Kept = c.cfg.Store.Cache.Kept().Has(m)
 	model.Running, model.Loaded = c.models.describe(m)
 	model.IdleGoal, model.IdleHalted = c.IdleGoal(m)
 	return model

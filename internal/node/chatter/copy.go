@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -14,7 +15,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
 )
 
-// Copy is like Import, but copies the slices, so that the file is not needed afterwards.
+// Copy is like Import, but copies the slices, and keeps their version, so that the file is not needed afterwards.
 //
 // One file may serve several versions of a model, and copying the first may evict the others' slices. So if there are
 // several, Copy first goes through all the steps without storing anything, so that a copy which would be refused evicts nothing.
@@ -76,7 +77,7 @@ func (j *copyJob) take(ctx context.Context, from *foreignModel) (matched []int, 
 	c.disk.lost(m, allSlices(m))
 	release, err := c.disk.reserve(m, allSlices(m))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%s cannot be copied, so keep the file: %w", m.Name(), err)
 	}
 	defer release()
 	// The header may evict other weights, so it is fetched only for a copy that has room.
@@ -139,8 +140,13 @@ func (j *copyJob) readsInPlace(ctx context.Context, from *foreignModel) bool {
 // copy stores the slices of one version that the user's files have. Their room must have been reserved.
 func (c *Chatter) copy(ctx context.Context, from *foreignModel) (matched []int, err error) {
 	m := from.manifest
+	// A file that matches no slice is another model's, and makes nothing kept.
+	keep := sync.OnceValue(func() error { return c.disk.keep(m) })
 	copySlices := func(indexes []int) ([]int, error) {
 		return c.fetcher.eachMatch(ctx, from, indexes, func(link store.Link, data []byte) error {
+			if err := keep(); err != nil {
+				return err
+			}
 			return c.disk.room.Yield(ctx, func() error { return c.cfg.Store.Imports.Copy(link.Hashes.Slice(), data) })
 		})
 	}

@@ -22,7 +22,7 @@ func TestASmallEvictionAfterAPullTakesOnlyExperts(t *testing.T) {
 			t.Parallel()
 			s := nodetest.New(t)
 			u := newUser(t, s, node.Config{})
-			u.pull(u.model)
+			u.fill(u.model)
 			lower(u, s.Model.Bytes()/2)
 			if u.held(s.Model) == s.Model.Len() {
 				t.Error("nothing was evicted")

@@ -55,10 +55,10 @@ func (d disk) fitsBeside(m *manifest.Manifest, others map[manifest.Hash]int) boo
 }
 
 // reserve returns an error if the slices do not all fit on the disk together, beside those of other pulls. Otherwise it
-// claims them until release is called, so that only a chat that has no other room evicts one.
+// claims them until release is called, so that only a chat that has no other room evicts one, and none if it is kept.
 func (d disk) reserve(m *manifest.Manifest, indexes []int) (release func(), err error) {
 	need := bytesOf(m, indexes)
-	othersBytes, unreserve := d.room.Reserve(m.ID(), need)
+	othersBytes, unreserve := d.room.Reserve(m, need)
 	room := d.roomFor(m, indexes) - othersBytes
 	needsNoFreeSpace := !slices.ContainsFunc(indexes, func(i int) bool {
 		return !d.store.Has(m.Slice(i).Hash) || d.store.Imports.Linked(m.Slice(i).Hash)
@@ -72,8 +72,8 @@ func (d disk) reserve(m *manifest.Manifest, indexes []int) (release func(), err 
 			return nil, fmt.Errorf("the weights of %s that you asked for take %s, but there is no room for them beside the %s that another pull or copy is storing; "+
 				"wait for that to end, free some space, or raise --cache", m.Name(), units.Bytes(need), units.Bytes(othersBytes))
 		}
-		return nil, fmt.Errorf("the weights of %s that you asked for take %s, but the disk and the --cache limit leave room for %s; free some space, or raise --cache",
-			m.Name(), units.Bytes(need), units.Bytes(max(room, 0)))
+		return nil, d.store.Room.BlameKept(fmt.Errorf("the weights of %s that you asked for take %s, but the disk and the --cache limit leave room for %s; "+
+			"free some space, or raise --cache", m.Name(), units.Bytes(need), units.Bytes(max(room, 0))))
 	}
 	unclaim := d.store.Cache.Hold(retain.Pull, m.HashesOf(indexes)...)
 	return func() { unclaim(); unreserve() }, nil
@@ -166,10 +166,10 @@ func (c *Chatter) tendHoldings() {
 	}
 }
 
-// CheckCache returns an error if a cap is too small for the weights that a chatter has of some model, in any swarm: its
-// dense weights and one expert. Such a cap has probably been mistyped, and would delete nearly everything. The chatter
+// CheckCache returns an error if a cap is too small for the kept versions, or for the weights that a chatter has of some model, in any
+// swarm: its dense weights and one expert. Such a cap has probably been mistyped, and would delete nearly everything. The chatter
 // in dataDir, whose store is in slicesDir, need not be running. A cap of zero means no cap. The slices that are imported too
-// do not count, since deleting their copies loses nothing.
+// count only if they are kept, since otherwise deleting their copies loses nothing.
 func CheckCache(dataDir, slicesDir string, capBytes int64, imported func(manifest.Hash) bool) error {
 	if capBytes == 0 {
 		return nil
@@ -178,6 +178,9 @@ func CheckCache(dataDir, slicesDir string, capBytes int64, imported func(manifes
 	models, modelsErr := swarmdir.InUse(dataDir, "")
 	if err := errors.Join(filesErr, modelsErr); err != nil {
 		return fmt.Errorf("cannot tell whether the weights on this machine fit a cache of %v: %w", units.Bytes(capBytes), err)
+	}
+	if err := KeptRecord(dataDir).checkFit(slicesDir, models, files, capBytes, imported); err != nil {
+		return err
 	}
 	cached := make(map[manifest.Hash]int64)
 	for _, f := range files {

@@ -151,7 +151,7 @@ func (c *Chatter) FetchWhenIdle(ctx context.Context, model string, goal inventor
 	return c.describe(m), nil
 }
 
-// addWhole makes it a goal to fetch all of a model. When it returns nil, that goal will survive a kill.
+// addWhole makes it a goal to fetch all of a model, and keeps the version. When it returns nil, that goal will survive a kill.
 func (i *idler) addWhole(m *manifest.Manifest) error {
 	c := i.chatter
 	goals := i.snapshot()
@@ -168,6 +168,9 @@ func (i *idler) addWhole(m *manifest.Manifest) error {
 		return err
 	}
 	c.markOwned(m)
+	if err := c.disk.keep(m); err != nil {
+		return err
+	}
 	i.change(func(i *idler) {
 		for _, version := range c.cfg.Metadata.Versions(m.Name()) {
 			delete(i.goals.Whole, version.ID())

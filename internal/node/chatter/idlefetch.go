@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
-	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -152,12 +151,15 @@ func (c *Chatter) finishWhole(ctx context.Context, name string, id manifest.Mode
 	if err != nil || m.ID() != id {
 		return false
 	}
+	// The goal may come from an earlier Kestrel, or from the version that this one has replaced.
+	if !c.cfg.Store.Cache.Kept().Has(m) && c.disk.keep(m) != nil {
+		return false
+	}
 	all := allSlices(m)
 	c.fetcher.fetchIdly(ctx, m, c.fetcher.byPopularity(ctx, m))
 	if len(c.disk.missing(m, all)) > 0 {
 		return false
 	}
-	c.cfg.Store.Cache.Hold(retain.Pull, m.HashesOf(all)...)() // An export must now leave the slices that it has fetched.
 	if c.cfg.Store.Save(ctx, m.HashesOf(all)) != nil || c.disk.verify(ctx, m, all) != nil {
 		return false
 	}

@@ -67,7 +67,7 @@ func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, 
 				return nil, err
 			}
 			if hash := m.Slice(i).Hash; !c.cfg.Store.Imports.Linked(hash) {
-				c.cfg.Store.Cache.DropImported(hash)
+				c.cfg.Store.Cache.DropImported([]manifest.Hash{hash})
 			}
 		}
 	}

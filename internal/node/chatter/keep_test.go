@@ -134,7 +134,7 @@ func TestACacheThatIsTooSmallDeletesNothing(t *testing.T) {
 	t.Parallel()
 	s := nodetest.New(t)
 	u := newUser(t, s, node.Config{})
-	u.pull(u.model)
+	u.fill(u.model)
 	for _, capBytes := range []int64{5000, 100} {
 		u.SetLimits(node.Limits{DiskBytes: capBytes})
 		if err := u.chat(u.model, "hello"); err == nil || !strings.Contains(err.Error(), "too small") {
@@ -211,7 +211,7 @@ func TestAnImportOutlivesEviction(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes()})
 			if file == s.File {
-				u.pull(u.model)
+				u.fill(u.model)
 			}
 			must(u.Import(t.Context(), u.model, file))(t)
 			u.pull("other")
@@ -728,7 +728,7 @@ func TestCachedCopiesOfAnImportDoNotCountAgainstTheCap(t *testing.T) {
 	t.Parallel()
 	s := nodetest.New(t)
 	u := newUser(t, s, node.Config{})
-	u.pull(u.model)
+	u.fill(u.model)
 	must(u.Import(t.Context(), u.model, s.File))(t)
 	u.SetLimits(node.Limits{DiskBytes: 1000})
 	must(0, u.chat(u.model, "hello"))(t)

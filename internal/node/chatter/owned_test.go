@@ -38,7 +38,7 @@ func TestAGuestsChatEvictsNothingOfTheOwners(t *testing.T) {
 			u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() + 4000 + 3*2000})
 			u.publishOther("second", 1)
 			u.publishOther("third", 2)
-			u.pull(u.model)
+			u.fill(u.model)
 			then(u)
 			must(0, u.guestChat("second"))(t)
 			must(0, u.guestChat("third"))(t)
@@ -52,7 +52,7 @@ func TestAGuestIsToldIfTheOwnersModelsLeaveNoRoom(t *testing.T) {
 	s := nodetest.New(t)
 	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes()})
 	u.publishOther("other", 1)
-	u.pull(u.model)
+	u.fill(u.model)
 	if err := u.guestChat("other"); err == nil || !strings.Contains(err.Error(), "--api-key") {
 		t.Errorf("the chat gave %v", err)
 	}
@@ -76,7 +76,7 @@ func TestSavingAGuestsTurnAgainEvictsNothingOfTheOwners(t *testing.T) {
 	s := nodetest.New(t)
 	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() + 4000 + 2000})
 	other, _ := u.publishOther("other", 1)
-	u.pull(u.model)
+	u.fill(u.model)
 	p := must(u.Pager(t.Context(), "other"))(t)
 	ctx := pager.Sparing(t.Context(), s.Model.Contains)
 	must(p.Acquire(ctx, other.DenseSlices()))(t)()
@@ -156,7 +156,7 @@ func TestAGuestSparesWhatAPulledVersionSharesWithTheNewOne(t *testing.T) {
 	t.Parallel()
 	s := nodetest.New(t)
 	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() + 4000 + 3*2000})
-	u.pull(u.model)
+	u.fill(u.model)
 	_, file := copyInto(t, "tuned", s.File)
 	data := must(os.ReadFile(file))(t)
 	for i := len(data) / 2; i < len(data); i++ {
@@ -198,7 +198,7 @@ func TestAGuestSparesAModelThatAnEarlierVersionHasPulledSince(t *testing.T) {
 	s := nodetest.New(t)
 	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() + 4000 + 3*2000})
 	u.publishOther("other", 1)
-	u.pull(u.model)
+	u.fill(u.model)
 	// An earlier version's pull leaves no mark.
 	must(0, os.Remove(filepath.Join(u.cfg.DataDir, "owned", s.Model.Hash().String())))(t)
 	u.restart()
@@ -213,7 +213,7 @@ func TestAnUpgradeKeepsAnEarlierVersionsWordThatAWholeModelIsNobodys(t *testing.
 	s := nodetest.New(t)
 	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes()})
 	u.publishOther("other", 1)
-	u.pull(u.model)
+	u.fill(u.model)
 	// That version marked the owner's models, and nothing else.
 	owned := filepath.Join(u.cfg.DataDir, "owned")
 	must(0, os.RemoveAll(owned))(t)
@@ -232,6 +232,8 @@ func TestAModelThatGuestsHaveFetchedInFullIsNotTheOwners(t *testing.T) {
 	s.Await("the rest of the model", func() bool { return u.held(s.Model) == s.Model.Len() })
 	// The download stands for the one that follows a guest's chats, which leaves no mark.
 	_ = os.Remove(filepath.Join(u.cfg.DataDir, "owned", s.Model.Hash().String()))
+	must(u.FetchWhenIdle(t.Context(), u.model, inventory.GoalNone))(t)
+	u.stopKeeping(s.Model)
 	u.restart()
 	must(0, u.guestChat("other"))(t)
 }
@@ -255,10 +257,10 @@ func TestAModelThatIsRemovedInOneSwarmStaysTheOwnersInAnother(t *testing.T) {
 	first := nodetest.New(t)
 	cfg := node.Config{DataDir: t.TempDir(), DiskBytes: first.Model.Bytes() + 4000 + 3*2000}
 	u := newUser(t, first, cfg)
-	u.pull(u.model)
+	u.fill(u.model)
 	u.Close()
 	u = newUser(t, nodetest.New(t), cfg)
-	u.pull(u.model)
+	u.fill(u.model)
 	must(u.Remove(t.Context(), u.model))(t)
 	u.Close()
 

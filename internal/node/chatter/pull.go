@@ -14,7 +14,8 @@ import (
 const pullPasses = 4
 
 // Pull downloads a model before any chat needs it. If all is false, it downloads only the dense weights and the
-// experts that most chats use. It reads the slices that are here already, and fetches the damaged ones again.
+// experts that most chats use, and otherwise the version is kept.
+// It reads the slices that are here already, and fetches the damaged ones again.
 func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.Model, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
@@ -39,6 +40,11 @@ func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.M
 		return inventory.Model{}, err
 	}
 	c.markOwned(m)
+	if all {
+		if err := c.disk.keep(m); err != nil {
+			return inventory.Model{}, err
+		}
+	}
 
 	err = c.complete(ctx, m, wanted, func(left []int) error {
 		// Half of the cache is left to chats, since a slice that is on its way cannot be evicted.

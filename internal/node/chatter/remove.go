@@ -115,7 +115,7 @@ func (c *Chatter) Prune(ctx context.Context) (freedBytes int64, err error) {
 }
 
 // removeRetired is like remove, but first lets each removed version hand over to a kept one that has mostly the same
-// weights. That one takes over a download in the background. It also gets its header, which is all that it lacks after
+// weights. That one takes over a download in the background, and is kept if the removed one was. It also gets its header, which is all that it lacks after
 // a change of the chat template, so that the machine can still chat offline.
 func (c *Chatter) removeRetired(ctx context.Context, removed, kept []*manifest.Manifest) (freedBytes int64, err error) {
 	var heirs []*manifest.Manifest
@@ -123,6 +123,11 @@ func (c *Chatter) removeRetired(ctx context.Context, removed, kept []*manifest.M
 		next, here := c.cfg.Metadata.Named(old.Name())
 		if !here || !slices.ContainsFunc(kept, isVersion(next)) || c.cfg.Metadata.Removed(old) || !mostlySame(old, next) {
 			continue
+		}
+		if c.cfg.Store.Cache.Kept().Has(old) {
+			if err := c.disk.keep(next); err != nil {
+				return 0, fmt.Errorf("nothing was deleted: %w", err)
+			}
 		}
 		c.idle.change(func(i *idler) { i.goals.follow(old.ID(), next.ID()) })
 		if len(c.disk.missing(old, old.DenseSlices())) == 0 {
@@ -216,11 +221,13 @@ func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, 
 			}
 		}
 	}
+	// Another swarm may have the very same version.
+	givenUp := slices.DeleteFunc(slices.Clone(removed), func(m *manifest.Manifest) bool { return slices.ContainsFunc(kept, isVersion(m)) })
 	chatErr := c.models.whileUnloaded(func() {
 		err = c.idle.forgetAfter(func() (err error) {
-			freedBytes, err = c.cfg.Store.Cache.Remove(doomed)
+			freedBytes, err = c.cfg.Store.Cache.Remove(doomed, givenUp...)
 			if err == nil {
-				freedBytes += c.dropDoubles(removed, kept)
+				freedBytes += c.dropDoubles(removed, kept, givenUp)
 			}
 			return err
 		}, removed)
@@ -228,10 +235,11 @@ func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, 
 			if err != nil {
 				break
 			}
-			if !slices.ContainsFunc(kept, isVersion(m)) { // Another swarm may have the very same version.
+			if slices.Contains(givenUp, m) {
 				c.owned.remove(m)
+				err = c.disk.stopKeeping(m)
 			}
-			err = errors.Join(c.cfg.Metadata.MarkRemoved(m), llama.RemoveSavedContexts(c.contextsDir(), m))
+			err = errors.Join(err, c.cfg.Metadata.MarkRemoved(m), llama.RemoveSavedContexts(c.contextsDir(), m))
 		}
 	})
 	switch {
@@ -245,7 +253,7 @@ func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, 
 
 // dropDoubles deletes the cache's copies of the removed models' slices that are kept only for models which run from imported
 // files, as a moved one does. It returns how much disk that has freed.
-func (c *Chatter) dropDoubles(removed, kept []*manifest.Manifest) (freedBytes int64) {
+func (c *Chatter) dropDoubles(removed, kept, givenUp []*manifest.Manifest) (freedBytes int64) {
 	s := c.cfg.Store
 	needCache := slices.DeleteFunc(slices.Clone(kept), func(m *manifest.Manifest) bool {
 		hashes := m.HashesOf(allSlices(m))
@@ -255,8 +263,11 @@ func (c *Chatter) dropDoubles(removed, kept []*manifest.Manifest) (freedBytes in
 		for _, h := range m.HashesOf(allSlices(m)) {
 			isDouble := s.Imports.Imported(h) && !s.Imports.Linked(h)
 			if isDouble && !inventory.AnyContains(needCache, h) {
-				freedBytes += s.Room.FreeableBytes(h)
-				s.Cache.DropImported(h)
+				freeableBytes := s.Room.FreeableBytes(h)
+				s.Cache.DropImported([]manifest.Hash{h}, givenUp...)
+				if s.Imports.Linked(h) {
+					freedBytes += freeableBytes
+				}
 			}
 		}
 	}

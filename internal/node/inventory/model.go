@@ -32,6 +32,8 @@ type Model struct {
 	// LocalSlices and LocalBytes say how much of the model is on this machine's disk.
 	LocalSlices int   `json:"local_slices"`
 	LocalBytes  int64 `json:"local_bytes"`
+	// Kept means that a chatter's owner has asked for all of this version, so that only a removal deletes its slices.
+	Kept bool `json:"kept,omitzero"`
 	// Files lists the user's files from which a chatter reads some of those slices in place.
 	Files []string `json:"files,omitzero"`
 	// Loaded means that a chatter has the model in memory, ready for the next chat.

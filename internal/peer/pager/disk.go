@@ -10,7 +10,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
-// A footprint says how much of the store a turn needs. It leaves out the slices that lie in imported files.
+// A footprint says how much of the store a turn needs. It leaves out the slices that lie in imported files, and those of
+// kept versions, whose room is not shared.
 type footprint struct {
 	denseBytes int64
 	// expertBytes is the size of the largest slice that is not dense.
@@ -18,7 +19,7 @@ type footprint struct {
 }
 
 func footprintOf(m *manifest.Manifest, s *store.Store) footprint {
-	return footprintWithout(m, s.Imports.Imported)
+	return footprintWithout(m, s.Room.NeedsNoRoom())
 }
 
 // footprintWithout returns the footprint of a model of which some slices need no room.
@@ -38,14 +39,15 @@ func footprintWithout(m *manifest.Manifest, needsNoRoom func(manifest.Hash) bool
 func (f footprint) minBytes() int64 { return f.denseBytes + f.expertBytes }
 
 func (f footprint) check(m *manifest.Manifest, s *store.Store) error {
-	if _, capBytes := s.Room.Usage(); capBytes < f.minBytes() {
-		return fmt.Errorf("a disk cap of %v is too small for model %q, which needs at least %v; raise it",
-			units.Bytes(capBytes), m.Name(), units.Bytes(f.minBytes()))
+	minBytes := s.Room.KeptBytes() + f.minBytes()
+	if _, capBytes := s.Room.Usage(); capBytes < minBytes {
+		return s.Room.BlameKept(fmt.Errorf("a disk cap of %v is too small for model %q, which needs at least %v; raise it",
+			units.Bytes(capBytes), m.Name(), units.Bytes(minBytes)))
 	}
 	return nil
 }
 
-// CheckCap returns an error if the store's cap cannot hold a model's dense weights and one expert.
+// CheckCap returns an error if the store's cap cannot hold a model's dense weights and one expert beside the kept versions.
 func CheckCap(m *manifest.Manifest, s *store.Store) error { return footprintOf(m, s).check(m, s) }
 
 // measure works out the model's footprint again, and returns an error if the store's cap is below it.
@@ -60,7 +62,7 @@ func (p *Pager) footprint() footprint { return *p.measured.Load() }
 // Fits implements engine.Cache.
 func (p *Pager) Fits(indexes []int) bool {
 	_, capBytes := p.cfg.Store.Room.Usage()
-	return p.bytesWithDense(indexes)+p.sparedBytes(p.lastSpared()) <= capBytes
+	return p.bytesWithDense(indexes)+p.sparedBytes(p.lastSpared())+p.cfg.Store.Room.KeptBytes() <= capBytes
 }
 
 // FitsNow implements engine.Cache.
@@ -76,8 +78,9 @@ func (p *Pager) bytesWithDense(indexes []int) int64 {
 }
 
 func (p *Pager) bytesBesidesDense(indexes []int) (bytes int64) {
+	needsNoRoom := p.cfg.Store.Room.NeedsNoRoom()
 	for _, i := range indexes {
-		if slice := p.cfg.Manifest.Slice(i); i >= p.cfg.Manifest.Dense() && !p.cfg.Store.Imports.Imported(slice.Hash) {
+		if slice := p.cfg.Manifest.Slice(i); i >= p.cfg.Manifest.Dense() && !needsNoRoom(slice.Hash) {
 			bytes += int64(slice.Bytes)
 		}
 	}

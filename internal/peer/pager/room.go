@@ -51,7 +51,7 @@ type Room struct {
 }
 
 type reservation struct {
-	model manifest.ModelID
+	model *manifest.Manifest
 	bytes int64
 }
 
@@ -98,14 +98,18 @@ func (r *Room) keepPromises() {
 	for p := range r.turns {
 		bytes += p.footprint().minBytes()
 	}
+	if bytes > 0 {
+		bytes += r.store.Room.KeptBytes()
+	}
 	r.store.Room.SetFloor(bytes)
 }
 
-// capacityBytes returns how many bytes of slices the store can have at once. On a disk that has less than its headroom
-// free, that is what it has already.
+// capacityBytes returns how many bytes of slices the store can have at once, beside the kept versions. On a disk that has less
+// than its headroom free, that is what it has already.
 func (r *Room) capacityBytes() int64 {
 	usedBytes, capBytes := r.store.Room.Usage()
-	return min(capBytes, max(usedBytes, r.store.Room.CapacityBytes()))
+	keptBytes := r.store.Room.KeptBytes()
+	return min(capBytes-keptBytes, max(usedBytes-keptBytes, r.store.Room.CapacityBytes()))
 }
 
 // othersBytes returns the least room that the running turns of models other than p's need.
@@ -217,24 +221,29 @@ func (r *Room) AwaitQuiet(ctx context.Context) bool {
 
 // Reserve records that a pull will keep some bytes of a model in the store, until release is called. It returns how many
 // the pulls of other models have reserved.
-func (r *Room) Reserve(model manifest.ModelID, bytes int64) (othersBytes int64, release func()) {
+func (r *Room) Reserve(model *manifest.Manifest, bytes int64) (othersBytes int64, release func()) {
 	own := &reservation{model, bytes}
 	r.mu.Lock()
 	r.pulls[own] = true
 	r.mu.Unlock()
-	return r.reservedBytes(model), r.releaser(func() { delete(r.pulls, own) })
+	return r.reservedBytes(model.ID()), r.releaser(func() { delete(r.pulls, own) })
 }
 
-// reservedBytes returns how much the pulls of all models but one have reserved. Pulls of one model share their slices.
+// reservedBytes returns how much the pulls of all models but one have reserved, apart from what they have stored of kept versions.
+// Pulls of one model share their slices.
 func (r *Room) reservedBytes(except manifest.ModelID) (bytes int64) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	largest := make(map[manifest.ModelID]int64)
+	largest := make(map[manifest.ModelID]reservation)
 	for pull := range r.pulls {
-		if pull.model != except && pull.bytes > largest[pull.model] {
-			bytes += pull.bytes - largest[pull.model]
-			largest[pull.model] = pull.bytes
+		if id := pull.model.ID(); id != except && pull.bytes > largest[id].bytes {
+			largest[id] = *pull
 		}
+	}
+	r.mu.Unlock()
+	kept := r.store.Cache.Kept()
+	for _, pull := range largest {
+		storedBytes := r.store.Room.WholeBytes(func(h manifest.Hash) bool { return pull.model.Contains(h) && kept.Covers(h) })
+		bytes += max(pull.bytes-storedBytes, 0)
 	}
 	return bytes
 }

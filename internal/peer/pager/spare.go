@@ -31,13 +31,14 @@ func (p *Pager) lastSpared() Spared {
 	return spared
 }
 
-// sparedBytes returns how much of the store is closed to a chat with this model, apart from that model's own slices.
+// sparedBytes returns how much of the room that chats share is closed to a chat with this model, apart from that model's own slices.
 func (p *Pager) sparedBytes(spared Spared) int64 {
 	if spared == nil {
 		return 0
 	}
+	needsNoRoom := p.cfg.Store.Room.NeedsNoRoom()
 	return p.cfg.Store.Room.WholeBytes(func(h manifest.Hash) bool {
-		return spared(h) && !p.cfg.Manifest.Contains(h) && !p.cfg.Store.Imports.Imported(h)
+		return spared(h) && !p.cfg.Manifest.Contains(h) && !needsNoRoom(h)
 	})
 }
 
@@ -47,8 +48,9 @@ func (p *Pager) checkRoomBeside(spared Spared) error {
 		return nil
 	}
 	s := p.cfg.Store
-	sparedBytes := s.Room.WholeBytes(func(h manifest.Hash) bool { return spared(h) && !s.Imports.Imported(h) })
-	minBytes := footprintWithout(p.cfg.Manifest, func(h manifest.Hash) bool { return s.Imports.Imported(h) || (spared(h) && s.Has(h)) }).minBytes()
+	needsNoRoom := s.Room.NeedsNoRoom()
+	sparedBytes := s.Room.WholeBytes(func(h manifest.Hash) bool { return spared(h) && !needsNoRoom(h) })
+	minBytes := footprintWithout(p.cfg.Manifest, func(h manifest.Hash) bool { return needsNoRoom(h) || (spared(h) && s.Has(h)) }).minBytes()
 	if sparedBytes == 0 || minBytes == 0 || sparedBytes+minBytes <= p.cfg.Room.capacityBytes() {
 		return nil
 	}

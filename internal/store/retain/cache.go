@@ -28,8 +28,9 @@ type Files interface {
 type Cache struct {
 	Files
 	Ledger *Ledger
-	// Abandoned, Filling and Finished list each File that is in that state, least recently used first. Evict may move dense slices
-	// further back in Finished.
+	Kept   Kept
+	// Abandoned, Filling and Finished list each File that is in that state, least recently used first. Evict may move dense and
+	// kept slices further back in Finished.
 	Abandoned, Filling, Finished *list.List
 }
 
@@ -82,6 +83,13 @@ func (c Cache) evictable(need Need) iter.Seq[File] {
 		if !need.Evicts {
 			return
 		}
+		// The kept slices that this search passes go to the back, or every search would have to pass them all.
+		var kept []*list.Element
+		defer func() {
+			for _, el := range kept {
+				c.Finished.MoveToBack(el)
+			}
+		}()
 		dense := denseLast{cache: c, models: need.Models, settled: make(map[*manifest.Manifest]bool)}
 		for _, pass := range []struct {
 			order *list.List
@@ -95,6 +103,9 @@ func (c Cache) evictable(need Need) iter.Seq[File] {
 				goes := c.Ledger.rank(hash) == pass.rank && !c.pinned(hash)
 				if pass.order == c.Filling {
 					goes = goes && f.Optional()
+				} else if goes && c.Kept.Covers(hash) {
+					goes = false
+					kept = append(kept, el)
 				} else if goes && !c.Imported(hash) {
 					if dense.postpone(el) {
 						continue
@@ -123,12 +134,12 @@ func after(order *list.List, el *list.Element) *list.Element {
 	return el.Next()
 }
 
-// EndPass returns permits for those of the slices given to Ledger.Pass that are whole, that nothing holds, and that nobody has
-// wanted meanwhile.
+// EndPass returns permits for those of the slices given to Ledger.Pass that are whole, that nothing holds or keeps, and that
+// nobody has wanted meanwhile.
 func (c Cache) EndPass(hashes []manifest.Hash) (permits []Permit) {
 	for _, hash := range hashes {
 		unwanted := c.Ledger.passing[hash] && !c.Ledger.held(hash)
-		if unwanted && c.Whole(hash) {
+		if unwanted && c.Whole(hash) && !c.Kept.Covers(hash) {
 			permits = append(permits, outright(hash, Copy))
 		}
 		delete(c.Ledger.passing, hash)
@@ -136,19 +147,26 @@ func (c Cache) EndPass(hashes []manifest.Hash) (permits []Permit) {
 	return permits
 }
 
-// Redundant returns permits for the own files of those of some slices that lie in imported files too.
-func (c Cache) Redundant(hashes []manifest.Hash) (permits []Permit) {
+// Redundant returns permits for the own files of those of some slices that lie in imported files too. It leaves out the slices of
+// kept versions, except those that the owner is giving up.
+func (c Cache) Redundant(hashes []manifest.Hash, givenUp ...*manifest.Manifest) (permits []Permit) {
+	kept := c.Kept.Without(givenUp...)
 	for _, hash := range hashes {
-		if c.Imported(hash) {
+		if c.Imported(hash) && !kept.Covers(hash) {
 			permits = append(permits, outright(hash, Copy))
 		}
 	}
 	return permits
 }
 
-// Remove returns permits for slices that the owner has said to delete. If a task holds any of them, it returns none, and false.
-func (c Cache) Remove(hashes iter.Seq[manifest.Hash]) (permits []Permit, ok bool) {
+// Remove returns permits for slices that the owner has said to delete. It leaves out the slices of kept versions, except those that
+// the owner is giving up. If a task holds any of the rest, it returns none, and false.
+func (c Cache) Remove(hashes iter.Seq[manifest.Hash], givenUp ...*manifest.Manifest) (permits []Permit, ok bool) {
+	kept := c.Kept.Without(givenUp...)
 	for hash := range hashes {
+		if kept.Covers(hash) {
+			continue
+		}
 		if c.Ledger.held(hash) {
 			return nil, false
 		}

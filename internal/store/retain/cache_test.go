@@ -31,7 +31,7 @@ func (fs *testFiles) Imported(h manifest.Hash) bool { return fs.all[h[0]].import
 
 func drawCache(r *rand.Rand) (Cache, []*testFile) {
 	files := &testFiles{finished: list.New()}
-	c := Cache{files, NewLedger(), list.New(), list.New(), files.finished}
+	c := Cache{Files: files, Ledger: NewLedger(), Abandoned: list.New(), Filling: list.New(), Finished: files.finished}
 	for i := range r.IntN(25) {
 		f := &testFile{slice: manifest.Slice{Hash: manifest.Hash{byte(i)}, Bytes: 1 + r.IntN(9)}, optional: r.IntN(2) == 0}
 		f.in = []*list.List{c.Abandoned, c.Filling, c.Finished}[min(r.IntN(8), 2)]

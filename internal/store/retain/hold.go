@@ -11,8 +11,8 @@ const (
 	Import
 	// Turn is for the slices that a reply has used so far. They are evicted only when no slice without a hold is left.
 	Turn
-	// Pull is for the slices that the user has asked to have on the disk. They are evicted last, so a long task can keep its slices
-	// without ever making a chat wait for room.
+	// Pull is for the slices that a running pull or copy is to store. Unless they are Kept, they are evicted last, so a long task can
+	// keep its slices without ever making a chat wait for room.
 	Pull
 	// Pin is for the slices that are being read. They are not evicted.
 	Pin

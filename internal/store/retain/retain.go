@@ -2,7 +2,8 @@
 //
 // A store deletes a whole slice only with a Permit, and only this package can make one. There are two kinds of store.
 //
-// A chatter's is a cache, whose slices can be fetched again. Tasks keep slices with a Hold, and Cache.Evict chooses among the rest.
+// A chatter's is a cache. Its owner keeps some versions of models (Kept), tasks keep slices with a Hold, and Cache.Evict chooses among
+// the rest.
 //
 // A donor's may have a swarm's last copies. A deletion there takes four steps:
 //

@@ -10,7 +10,7 @@ def scenario():
     shapes = dict(old=(4, 60), new=(4, 36), third=(2, 15))
     swarm = Swarm(**{name: generate(name, *shape, seed, "--slice", "2MB") for seed, (name, shape) in enumerate(shapes.items(), 1)}).start()
     user = member("user", swarm, "--headroom", "1MB")
-    user.do("pull", "--all", "old")
+    user.fill("old")
     snapshot = [] if CONTROL else [open(f"{user.dir}/chatter/slices/{name}") for name in cached(user)]
     user.do("config", "headroom", str(shutil.disk_usage(user.dir).free))
     user.do("pull", "--all", "new", check=False)

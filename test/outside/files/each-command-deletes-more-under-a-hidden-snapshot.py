@@ -11,7 +11,7 @@ def scenario():
     tmpfs(f"{ROOT}/user", "900m")
     swarm = Swarm(old=generate("old", 4, 100, 1, "--slice", "2MB"), new=generate("new", 2, 15, 2, "--slice", "2MB")).start()
     user = member("user", swarm, "--headroom", "1MB")
-    user.do("pull", "--all", "old")
+    user.fill("old")
     before = cached(user)
     snapshot = [] if CONTROL else [open(f"{user.dir}/chatter/slices/{name}") for name in before]
     user.do("config", "headroom", str(shutil.disk_usage(user.dir).free))
