@@ -1,6 +1,6 @@
 # A new conversation that waits out an outage downloads the replaced version, and is answered by it
 
-**Open.** Start another conversation.
+**Fixed.**
 
 **Found by** an outside test.
 
@@ -15,8 +15,11 @@ In one run of wiped-chatter-calls-a-current-version-unpublished with `--old`, a 
 
 **Cause,** from reading. `resolver.choose` (internal/node/chatter/version.go) picks the version after a few seconds with no tracker. Another is tried only if that one's weights cannot be had.
 A seed now uploads replaced versions, so that fetch succeeds. (82c33128 may do the same where donors have the old version; that was not tried.)
-A new conversation that has no token yet could choose again when a catalogue replaces its version.
+
+**Fix.** A choice of version notes its grounds: the catalogue, and whether a tracker or a seed is in touch (internal/node/chatter/choice.go). If those change before the first token, and the version is then replaced or disowned, the reply is cancelled and the choice is made again. The first token itself checks once more, so no poll can be too late.
+Watching the catalogue alone would have missed a second case: a version that is known to be replaced, is chosen as a last resort, and gets its weights when the swarm is back.
+A token can still come before the catalogue, which B8 allows. A conversation that is continued, or that names a version, is not moved.
 
 **Runs.** It showed in 2 of 2 on dd2982e7, and the control held. 82c33128 held in 1 of 1.
 
-**Test.** The script of this name. `make known` does not run it yet.
+**Test.** `TestANewConversationThatWaitsGetsTheReplacement`, `TestAReplacedVersionIsALastResortOnlyUntilATrackerIsBack`, and the script of this name.

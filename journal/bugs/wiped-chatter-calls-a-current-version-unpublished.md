@@ -1,6 +1,6 @@
 # During a short outage, a chatter with an empty or old disk says that the current version is no longer published
 
-**Open.** Ask again when a tracker is in reach.
+**Fixed.**
 
 **Found by** an outside test.
 
@@ -14,8 +14,12 @@ With `--old` the folder is a backup from before that version. Then `m@VERSION` g
 No data is lost and no text is wrong.
 
 **Cause,** from reading internal/node/chatter/version.go. `Inventory.Freshen` gives up after a few seconds, and its callers then take the catalogue that they have, or none, for the swarm's.
-`resume` refuses whatever that catalogue does not list. `namedVersion` waits only if there is no catalogue at all. Both could wait out `--patience` for a tracker, and then say that none is in reach.
+`resume` refuses whatever that catalogue does not list. `namedVersion` waits only if there is no catalogue at all.
+
+**Fix.** Both ask `resolver.fetchIfListed`, which denies a version only on a catalogue that a tracker has confirmed. Otherwise it waits out `--patience`, and fails with `no reachable holder`, which is a 503. A paused machine fails so at once.
+The price is that a mistyped version takes a minute to fail during an outage.
+A conversation that goes on with the listed version on a wiped machine is now bound to it from the start. It used to count as new, and could have been moved to another.
 
 **Runs.** First seen in storm 12102, as "B12: gave up early". On dd2982e7 it showed in 2 of 2 runs, and in 1 of 1 with `--old`. Both controls held. It showed on 82c33128 too (one run, empty disk).
 
-**Test.** The script of this name. `make known` does not run it yet.
+**Test.** `TestOnlyAConfirmedCatalogueDeniesAVersion`, `TestAWipedChatterGoesOnWithTheCurrentVersionAfterAnOutage`, and the script of this name.

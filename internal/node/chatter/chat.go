@@ -26,29 +26,36 @@ func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, ou
 	}
 	defer leave()
 	c.cfg.Store.Imports.Relink()
-	model, m, continued, err := c.resolver.settle(ctx, model, req.Messages)
+	chosen, err := c.resolver.choiceFor(ctx, model, req.Messages)
 	if err != nil {
 		return engine.Result{}, err
 	}
-	for tried := []*manifest.Manifest{m}; ; tried = append(tried, m) {
-		reply, err := c.compute(ctx, model, m, req, out)
+	for {
+		m := chosen.version
+		reply, err := c.compute(ctx, chosen, req, out)
 		_, onlyOutOfReach := errors.AsType[*exchange.NoHolderError](err)
 		switch {
 		case err == nil:
 			return reply.result, c.saveWeights(ctx, m, reply, out)
+		case errors.Is(err, errSuperseded):
+			if chosen, err = c.resolver.choiceFor(ctx, model, req.Messages); err != nil {
+				return engine.Result{}, err
+			}
+			continue
 		case ctx.Err() != nil || !lacksWeights(err):
 			return reply.result, err
-		case continued && !c.cfg.Inventory.Listed(m) && !onlyOutOfReach:
+		case chosen.continued && !c.cfg.Inventory.Listed(m) && !onlyOutOfReach:
 			return reply.result, fmt.Errorf("%w; this conversation's version of the model is no longer published, and a conversation cannot change versions, so start a new one", err)
-		case continued || reply.begun:
+		case chosen.continued || reply.begun:
 			return reply.result, err
 		}
 		// The user has seen nothing of the failed reply yet, so another version of the model may answer instead.
-		other, chooseErr := c.resolver.choose(ctx, model, tried...)
+		chosen.tried = append(chosen.tried, m)
+		other, chooseErr := c.resolver.choose(ctx, chosen.model, chosen.tried...)
 		if chooseErr != nil {
 			return reply.result, c.resolver.suggestVersion(m, err)
 		}
-		m = other
+		chosen.version = other
 	}
 }
 
@@ -77,9 +84,17 @@ func (c *Chatter) saveWeights(ctx context.Context, m *manifest.Manifest, reply a
 	return nil
 }
 
-// compute has one version of a model compute the reply. The argument asked is the name by which the client asked for it.
-func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifest, req engine.Request, out Callbacks) (reply attempt, err error) {
-	ctx, model, release, err := c.admit(ctx, m)
+// compute has the chosen version of a model compute the reply. If it returns errSuperseded, nothing has been passed to out.
+func (c *Chatter) compute(ctx context.Context, chosen choice, req engine.Request, out Callbacks) (reply attempt, err error) {
+	m := chosen.version
+	watched, commit, stop := untilSuperseded(ctx, func() bool { return c.resolver.superseded(chosen) })
+	defer stop()
+	defer func() {
+		if errors.Is(context.Cause(watched), errSuperseded) { // An engine need not pass on why its context has ended.
+			err = errSuperseded
+		}
+	}()
+	ctx, model, release, err := c.admit(watched, m)
 	if err != nil {
 		return reply, err
 	}
@@ -97,12 +112,15 @@ func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifes
 	endWait := c.waits.add(wait)
 	defer endWait()
 
-	name, _, _ := strings.Cut(asked, "@")
+	name, _, _ := strings.Cut(chosen.model, "@")
 	trail := c.resolver.fingerprints.newTrail(name, inventory.VersionOf(m.Hash()), req.Messages)
 	reply.message.Role = "assistant"
 	reply.result, err = model.engine.Chat(ctx, req, func(piece engine.Piece) error {
 		model.pager.Token()
 		if !reply.begun {
+			if err := commit(); err != nil {
+				return err
+			}
 			reply.begun = true
 			endWait()
 			c.resolver.reportVersion(m, out)
@@ -112,6 +130,9 @@ func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifes
 		trail.grow(reply.message.Content)
 		return out.Piece(piece)
 	})
+	if err == nil && !reply.begun {
+		err = commit()
+	}
 	if err == nil || reply.begun {
 		trail.end(reply.message, err != nil)
 	}

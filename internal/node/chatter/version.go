@@ -8,10 +8,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 )
 
@@ -45,14 +48,10 @@ func (r resolver) settle(ctx context.Context, asked string, messages []engine.Me
 	case namesVersion(model):
 	case isTold:
 		found.used = []string{told}
-		if len(r.versions(model+"@"+told)) == 0 {
-			// The version may be one that this machine has yet to hear of.
-			r.cfg.Inventory.Freshen(ctx)
-		}
 	default:
 		found = r.recognise(model, messages)
 	}
-	if m, err = r.resume(model, found.used); err != nil {
+	if m, err = r.resume(ctx, model, found.used); err != nil {
 		return model, nil, true, err
 	} else if m != nil {
 		return model, m, true, r.refuseAbsentVersion(m, found)
@@ -65,7 +64,7 @@ func (r resolver) settle(ctx context.Context, asked string, messages []engine.Me
 
 // resume returns the version that goes on with a conversation whose replies came from the versions in used. It returns nil if
 // the conversation is to get the one that choose gives.
-func (r resolver) resume(model string, used []string) (*manifest.Manifest, error) {
+func (r resolver) resume(ctx context.Context, model string, used []string) (*manifest.Manifest, error) {
 	// If several versions have given these very replies, the newest goes on.
 	for _, m := range r.versions(model) {
 		if slices.Contains(used, inventory.VersionOf(m.Hash())) {
@@ -75,8 +74,11 @@ func (r resolver) resume(model string, used []string) (*manifest.Manifest, error
 			return m, nil
 		}
 	}
-	if len(used) == 0 || slices.ContainsFunc(used, func(version string) bool { return r.lists(model + "@" + version) }) {
+	if len(used) == 0 {
 		return nil, nil
+	}
+	if m, err := r.fetchIfListed(ctx, model, used...); m != nil || err != nil {
+		return m, err
 	}
 	return nil, fmt.Errorf("%w %.100q: this conversation's version of the model is no longer published or on this machine, "+
 		"and a conversation cannot change versions, so start a new one, or name the version to go on with", trackerclient.ErrUnknownModel, model+"@"+used[0])
@@ -176,13 +178,9 @@ func (r resolver) choose(ctx context.Context, model string, tried ...*manifest.M
 // namedVersion returns the version that NAME@VERSION names, and fetches its manifest if the catalogue lists it.
 func (r resolver) namedVersion(ctx context.Context, ref string) (*manifest.Manifest, error) {
 	if len(r.versions(ref)) == 0 {
-		name, _, _ := strings.Cut(ref, "@")
-		r.cfg.Inventory.Freshen(ctx)
-		mayBeListed := r.lists(ref) || r.cfg.Metadata.Catalog().Version == 0
-		if mayBeListed {
-			if _, err := r.listedManifest(ctx, name); err != nil {
-				return nil, err
-			}
+		name, version, _ := strings.Cut(ref, "@")
+		if _, err := r.fetchIfListed(ctx, name, version); err != nil {
+			return nil, err
 		}
 	}
 	if versions := r.versions(ref); len(versions) > 0 {
@@ -191,11 +189,42 @@ func (r resolver) namedVersion(ctx context.Context, ref string) (*manifest.Manif
 	return nil, fmt.Errorf("%w %q: this machine has no such version; `kestrel list` shows those that it has", trackerclient.ErrUnknownModel, ref)
 }
 
-// lists reports whether the catalogue lists the version that NAME@VERSION names.
-func (r resolver) lists(ref string) bool {
-	name, version, _ := strings.Cut(ref, "@")
-	entry, listed := r.cfg.Metadata.Catalog().Named(name)
-	return listed && inventory.IsVersion(entry.Manifest, version)
+// fetchIfListed returns the listed version of a model if that is one of some versions. Otherwise it returns nil, but only on the word of
+// a catalogue that a tracker has confirmed, since this machine may have come back with an old or empty disk. It waits for that as a
+// chat waits for weights.
+func (r resolver) fetchIfListed(ctx context.Context, name string, versions ...string) (*manifest.Manifest, error) {
+	const poll = time.Second / 4
+	isWanted := func(h manifest.Hash) bool {
+		return slices.ContainsFunc(versions, func(version string) bool { return inventory.IsVersion(h, version) })
+	}
+	deadline := time.Now().Add(cmp.Or(r.cfg.Patience, exchange.DefaultPatience))
+	for {
+		r.cfg.Inventory.Freshen(ctx)
+		confirmed := r.cfg.Trackers.Fresh() // It is asked first, so that it vouches for no older catalogue than the one below.
+		if entry, listed := r.cfg.Metadata.Catalog().Named(name); listed && isWanted(entry.Manifest) {
+			m, err := r.listedManifest(ctx, name)
+			if err != nil || isWanted(m.Hash()) {
+				return m, err
+			}
+			continue // The version has just been replaced.
+		}
+		unreachable := r.cfg.Paused()
+		switch refusal := r.cfg.Trackers.ShutOut(); {
+		case trackerclient.IsLasting(refusal):
+			return nil, refusal
+		case confirmed && unreachable == nil:
+			return nil, nil
+		case unreachable == nil && time.Now().After(deadline):
+			unreachable = cmp.Or(r.cfg.Trackers.Trouble(), errors.New("no tracker has confirmed its list of models"))
+		}
+		if unreachable != nil {
+			return nil, fmt.Errorf("no reachable holder of model %.100q: this machine has no such version, and cannot tell whether the swarm has: %w",
+				name+"@"+versions[0], unreachable)
+		}
+		if !ctxtime.Sleep(ctx, poll) {
+			return nil, context.Cause(ctx)
+		}
+	}
 }
 
 // namesVersion reports whether model has the form NAME@VERSION, and is not just a name.
