@@ -1,6 +1,6 @@
 # Under `max-download`, a chat and an export in a small cache starve each other for ever
 
-**Open.** Stop the chat until the export ends.
+**Fixed.**
 
 **Found by** an outside test.
 
@@ -35,6 +35,7 @@ The cache stays the same: two whole experts, and one `.part` file.
 In each of the script's runs that hung, the export ended once the chat was stopped.
 On the nearly full disk there was no `.part` file. So it seems to be enough that the export waits as a holder, even with no room of its own.
 
-**What to try.** Doubling the wait between tries in `Room.take`, and counting no refused slice as progress, held in 8 runs of 8. That change had no outside test, and is not included.
+**Fix.** Once a chat has been refused room, `Pager.Acquire` asks the store before it asks the swarm again, so its tries download nothing. The export's slice then finishes, and the chat has the room or asks for fewer experts. A slice that could not be stored no longer counts as progress.
+Doubling the wait between tries also held, in 8 runs of 8. It was not chosen, since it still wastes chunks, and delays chats in small caches.
 
-**Test.** The script of this name. `make known` does not run it yet.
+**Test.** `TestAChatThatWaitsForAnExportsRoomDownloadsNothing`, `TestASliceThatCannotBeStoredIsNoProgress`, and the script of this name.
