@@ -1,6 +1,6 @@
 # After a chatter loses its disk, an API conversation goes on with another version
 
-**Open.** No fix can exist, as this page shows. A client avoids it by giving the model as `NAME~VERSION`, which every answer supplies. The chat page and the terminal do.
+**Inherent.** No fix can exist, as this page shows. A client avoids it by giving the model as `NAME~VERSION`, which every answer supplies. The chat page and the terminal do.
 
 **Found by** an outside search for wrong answers.
 
@@ -35,4 +35,4 @@ Both have a new key, an empty folder, the same swarm and the same bytes. Any pro
 
 The same proof covers every machine whose disk shows no trace of the conversation: one whose data folder was read-only while it answered, and one that was rolled back to a snapshot. Where a trace is left, [Kestrel refuses the turn](../gaps-in-the-record.md).
 
-**Test.** The script `wiped-chatter-changes-a-conversations-version` is expected to show it.
+**Test.** None. Commit 56a64e4b has a script of this name that shows it.
