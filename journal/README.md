@@ -111,6 +111,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [order-of-deletion](order-of-deletion.md): One order decides what a donor deletes first.
 - [room-without-trust](room-without-trust.md): How a swarm that trusts nobody saves its room.
 - [retired-versions-at-the-seed](retired-versions-at-the-seed.md): What a seed keeps, proves and uploads of a version that is no longer listed.
+- [proofs-in-a-crowd](proofs-in-a-crowd.md): How a witness answers many donors at once.
 
 ## Trust and abuse
 
