@@ -153,7 +153,9 @@ func withdrawn(ref manifest.Ref) error {
 
 // finish tells the fetches that wait for a slice that it has arrived, or, if err is set, that it cannot be had.
 func (x *Exchange) finish(ref manifest.Ref, err error) {
-	x.extendDeadlines(ref, (*patience).chunkCame)
+	if err == nil {
+		x.extendDeadlines(ref, (*patience).chunkCame)
+	}
 	for _, f := range x.waiting[ref] {
 		x.sched.Unwant(ref, f.class)
 		f.missing = slices.DeleteFunc(f.missing, func(r manifest.Ref) bool { return r == ref })
