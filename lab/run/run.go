@@ -10,6 +10,7 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -20,6 +21,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/lab/census"
+	"github.com/kestrel-commons/kestrel/lab/member"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/report"
 	"github.com/kestrel-commons/kestrel/lab/slowclock"
@@ -60,6 +62,10 @@ type Options struct {
 	Profile int
 	// Progress receives lines that say how the run is going.
 	Progress io.Writer
+
+	// outAlias, if set, is the name by which the nodes know Out. Its length is always the same, since that of a path changes
+	// how a node's memory is laid out, and so the order in which it visits some maps.
+	outAlias string
 }
 
 // Run plays the plan, and returns what was observed. No process outlives it.
@@ -70,7 +76,12 @@ func Run(ctx context.Context, p *plan.Plan, opts Options) (rec *report.Record, e
 	defer becomeParent()()
 
 	began := time.Now()
-	s, err := newSwarm(p, opts)
+	scratch, err := newScratch()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(scratch.Name()), scratch.Close()) }()
+	s, err := newSwarm(p, opts, scratch.Name())
 	if err != nil {
 		return nil, err
 	}
@@ -85,12 +96,6 @@ func Run(ctx context.Context, p *plan.Plan, opts Options) (rec *report.Record, e
 	if err != nil {
 		return nil, err
 	}
-	scratch, err := newScratch()
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(scratch.Name()), scratch.Close()) }()
-	s.linksDir = filepath.Join(scratch.Name(), "links")
 	s.fabric, err = s.Connect(s.linksDir, p)
 	if err != nil {
 		return nil, err
@@ -116,7 +121,7 @@ func Run(ctx context.Context, p *plan.Plan, opts Options) (rec *report.Record, e
 	return &s.record, nil
 }
 
-func newSwarm(p *plan.Plan, opts Options) (s *swarm, err error) {
+func newSwarm(p *plan.Plan, opts Options, scratch string) (s *swarm, err error) {
 	opts.Out, err = filepath.Abs(opts.Out)
 	if err != nil {
 		return nil, err
@@ -127,8 +132,14 @@ func newSwarm(p *plan.Plan, opts Options) (s *swarm, err error) {
 			return nil, err
 		}
 	}
+	if opts.Links == member.VirtualLinks {
+		opts.outAlias = filepath.Join(scratch, "out")
+		if err := errors.Join(os.MkdirAll(opts.Out, 0o755), os.Symlink(opts.Out, opts.outAlias)); err != nil {
+			return nil, err
+		}
+	}
 	s = &swarm{
-		Options: opts, plan: p,
+		Options: opts, plan: p, linksDir: filepath.Join(scratch, "links"),
 		record: report.Record{Plan: p, System: opts.System, Links: opts.Links, ChunkKiB: opts.ChunkKiB, Slow: slowclock.Factor()},
 	}
 	s.loop = eventLoop{clock: &s.clock, inbox: make(chan func(), len(p.Nodes)), over: make(chan struct{})}
@@ -154,7 +165,7 @@ func (s *swarm) prepare(ctx context.Context) (*site, *workload.Reference, error)
 	if err := available.check(needOf(s.plan, nil, s.Links)); err != nil {
 		return nil, nil, err
 	}
-	site, err := s.generate(s.path(dataDir, "site"))
+	site, err := s.generate(filepath.Join(s.dataDirs()[0], "site"))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -193,10 +204,11 @@ func (s *swarm) observe(ctx context.Context, ref *workload.Reference) error {
 
 // dataDirs returns the folders among which the nodes' disks are dealt out.
 func (o Options) dataDirs() []string {
+	first := filepath.Join(cmp.Or(o.outAlias, o.Out), dataDir)
 	if o.SecondDisk == "" {
-		return []string{o.path(dataDir)}
+		return []string{first}
 	}
-	return []string{o.path(dataDir), filepath.Join(o.SecondDisk, dataDir)}
+	return []string{first, filepath.Join(o.SecondDisk, dataDir)}
 }
 
 func (o Options) path(names ...string) string {
