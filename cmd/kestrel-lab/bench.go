@@ -26,10 +26,6 @@ func benchFor(system, links string) (bench, error) {
 		return bench{run.Emulate, member.Kestrel(false)}, nil
 	case [2]string{"seed-only", "emulated"}:
 		return bench{run.Emulate, member.Kestrel(true)}, nil
-	case [2]string{"kestrel", "calibrated"}:
-		return bench{run.Calibrate, member.Kestrel(false)}, nil
-	case [2]string{"seed-only", "calibrated"}:
-		return bench{run.Calibrate, member.Kestrel(true)}, nil
 	case [2]string{"kestrel", "virtual"}, [2]string{"packages", "virtual"}:
 		return bench{run.Virtualize, member.Kestrel(false)}, nil
 	case [2]string{"seed-only", "virtual"}:

@@ -4,7 +4,6 @@ package link
 
 import (
 	"math"
-	"math/rand/v2"
 	"time"
 )
 
@@ -12,6 +11,9 @@ import (
 // announced at the nearest tick, so a node that is busy wakes once for all that
 // a tick brings, and the rounding has no bias.
 const tick = 4 * time.Millisecond
+
+// queueLimit is the most traffic that a connection takes in without blocking.
+const queueLimit = 100 * time.Millisecond
 
 // arbiter emulates the links: it decides when each write, announced to it as a segment, arrives. It has no clock of its own: a
 // step that comes late covers all the time since the one before, so lateness
@@ -32,10 +34,6 @@ type arbiter struct {
 	woken []int32
 
 	governors governors
-
-	// loads holds the recent rate of each pipe, indexed by pipe.
-	loads []load
-	rng   *rand.Rand
 }
 
 func newArbiter(s *shared, l ledger, now time.Duration) *arbiter {
@@ -44,8 +42,6 @@ func newArbiter(s *shared, l ledger, now time.Duration) *arbiter {
 		governors: newGovernors(s),
 		flows:     make(map[flowID]*flow),
 		sharer:    sharer{states: make([]pipeState, 2*len(s.nodes))},
-		loads:     make([]load, 2*len(s.nodes)),
-		rng:       rand.New(rand.NewPCG(uint64(s.seed), 0)),
 	}
 }
 
@@ -87,7 +83,7 @@ func (a *arbiter) collect(id int32) {
 			return
 		}
 		if a.alive(p.route.from) && a.leadsSomewhere(p.route) {
-			a.flowOf(p).add(p, a.cost(p.route, p.size))
+			a.flowOf(p).add(p, p.size.cost(a.scale))
 		}
 	}
 }
@@ -132,27 +128,22 @@ func (a *arbiter) serve(now time.Duration) {
 		}
 	}
 	seconds := (now - a.now).Seconds()
-	a.sharer.share(a.claims, func(p pipe) float64 { return a.roomPerS(p) * seconds })
+	a.sharer.share(a.claims, func(p pipe) float64 { return a.bytesPerS(p) * seconds })
 	for i, f := range a.owners {
 		c := &a.claims[i]
-		f.bytesPerS = max(min(c.level/seconds, c.topBytesPerS), c.got/(now-f.free).Seconds())
+		f.bytesPerS = max(c.level/seconds, c.got/(now-f.free).Seconds())
 		const crumbs = 1e-3 // Rounding may leave this share of a full pipe unused.
 		for _, p := range c.pipes[:c.hops] {
 			a.governors.count(p, c.got, a.sharer.states[p].room < crumbs*a.bytesPerS(p)*seconds)
 		}
-		if a.kind == Calibrated {
-			a.sendCalibrated(f, c, now)
-		} else {
-			f.send(c.got, now, a.delay(f.route))
-		}
+		f.send(c.got, now, a.delay(f.route))
 	}
 }
 
 // claim returns the most that f could send by now if it were alone.
 func (a *arbiter) claim(f *flow, now time.Duration) claim {
 	seconds := (now - f.free).Seconds()
-	c := claim{topBytesPerS: a.topBytesPerS(f.route, f.warmBytes)}
-	c.want = min(f.queued, c.topBytesPerS*seconds)
+	c := claim{want: f.queued}
 	c.hops = len(f.route.pipes(c.pipes[:0]))
 	for _, p := range c.pipes[:c.hops] {
 		c.want = min(c.want, a.bytesPerS(p)*seconds)
@@ -165,7 +156,7 @@ func (a *arbiter) admit(f *flow) {
 	if !f.blocked {
 		return
 	}
-	if backlog := transferTime(f.queued, f.bytesPerS); backlog <= a.kind.queueLimit() {
+	if backlog := transferTime(f.queued, f.bytesPerS); backlog <= queueLimit {
 		f.blocked = !a.notify(f.from, notice{conn: f.conn, kind: admitted, due: a.now, value: int64(backlog)})
 	}
 }

@@ -36,11 +36,9 @@ type bench struct {
 	admitted map[uint64]time.Duration
 }
 
-func newBench(nodes ...plan.Node) *bench { return newBenchOf(Emulated, nodes...) }
-
-func newBenchOf(kind Kind, nodes ...plan.Node) *bench {
+func newBench(nodes ...plan.Node) *bench {
 	s := &shared{settings: new(settings), nodes: make([]node, len(nodes)), mailboxes: make([]mailbox, len(nodes))}
-	s.describe(testPlan(testScale, nodes...), kind)
+	s.describe(testPlan(testScale, nodes...))
 	s.limited.Store(true)
 	b := &bench{
 		arbiter:  newArbiter(s, newLedger(nodes), 0),

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network"
-	"github.com/kestrel-commons/kestrel/lab/calibration"
 )
 
 // handshakeBytes is about what each end sends in a TLS handshake.
@@ -57,8 +56,6 @@ type conn struct {
 
 	meter   meter
 	written int64
-	// warm is the link capacity, in bytes, that the connection has used since it was last idle for long.
-	warm float64
 	// drained is a time by which the connection's send queue is sure to be empty.
 	drained time.Duration
 	// admitted means that the arbiter has allowed the blocked Write to return.
@@ -183,9 +180,6 @@ func (c *conn) announce(p []byte) (blocked bool, err error) {
 	if !e.moves(c.route) {
 		since = c.answered
 	}
-	if now-c.drained > calibration.ColdAfter {
-		c.warm = 0
-	}
 	for len(p) > 0 {
 		s, n := c.meter.weigh(p)
 		if c.written == 0 {
@@ -193,13 +187,11 @@ func (c *conn) announce(p []byte) (blocked bool, err error) {
 		}
 		p = p[n:]
 		c.written += int64(n)
-		cost := e.cost(c.route, s)
 		if e.limited.Load() {
-			c.drained = max(c.drained, since) + transferTime(cost, min(e.minShare(c.route), e.topBytesPerS(c.route, c.warm)))
+			c.drained = max(c.drained, since) + transferTime(s.cost(e.scale), e.minShare(c.route))
 		}
-		blocked = len(p) == 0 && c.drained-since > e.kind.queueLimit()
-		e.post(segment{conn: c.id, route: c.route, at: max(now, c.opens), end: c.written, size: s, warm: float32(c.warm), blocked: blocked})
-		c.warm += cost
+		blocked = len(p) == 0 && c.drained-since > queueLimit
+		e.post(segment{conn: c.id, route: c.route, at: max(now, c.opens), end: c.written, size: s, blocked: blocked})
 	}
 	c.admitted = false
 	return blocked, nil

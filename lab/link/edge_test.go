@@ -50,7 +50,7 @@ func newSwarm(t *testing.T, scale int, nodes ...plan.Node) *swarm {
 	tracker.Role = scenario.Tracker
 	nodes = append([]plan.Node{tracker}, nodes...)
 	dir := filepath.Join(t.TempDir(), "links")
-	s := &swarm{Net: must(Create(dir, testPlan(scale, nodes...), Emulated)), t: t}
+	s := &swarm{Net: must(Create(dir, testPlan(scale, nodes...))), t: t}
 	t.Cleanup(func() { s.Close() })
 	for id := range nodes {
 		public, key, _ := ed25519.GenerateKey(nil)

@@ -17,8 +17,6 @@ type flow struct {
 
 	// bytesPerS is the rate at which the flow sent in the last step.
 	bytesPerS float64
-	// warmBytes is how many bytes the flow has sent since its connection was last idle for long.
-	warmBytes float64
 	// blocked means that a Write is waiting for room in the flow's queue.
 	blocked bool
 	// waiting means that the flow is counted in node.waiting, for each node on its route.
@@ -47,7 +45,6 @@ type transit struct {
 func (f *flow) add(p segment, cost float64) {
 	if f.sent == len(f.segments) {
 		f.free = max(f.free, p.at)
-		f.warmBytes = float64(p.warm)
 	}
 	f.segments = append(f.segments, transit{size: p.size, end: p.end, left: cost, at: p.at})
 	f.queued += cost

@@ -53,7 +53,7 @@ func startLoad(tb testing.TB, nodes []plan.Node, chunksPerFrame int) (n *Net, pi
 	memory := must(os.MkdirTemp("/dev/shm", "links"))
 	dir := filepath.Join(memory, "links")
 	port := netip.MustParseAddrPort(must(loopback.FreeAddr())).Port()
-	n = must(Create(dir, testPlan(testScale, nodes...), Emulated))
+	n = must(Create(dir, testPlan(testScale, nodes...)))
 	tb.Cleanup(func() { n.Close(); os.Remove(memory) })
 	var inputs []io.Writer
 	var outputs []io.Reader

@@ -12,9 +12,6 @@ type claim struct {
 	// want is how many bytes the connection would like to send in this step.
 	want float64
 
-	// topBytesPerS is the connection's own limit on its rate. want already respects it.
-	topBytesPerS float64
-
 	// got is how many bytes the connection has been granted in this step.
 	got float64
 	// level is how many bytes the connection was offered in this step, which may be more than it wanted.

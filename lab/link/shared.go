@@ -33,8 +33,7 @@ type settings struct {
 	scale float64
 	// limited means that the run's clock has started, so the links' rates and delays are in force.
 	limited atomic.Bool
-	kind    Kind
-	_       [43]byte
+	_       [44]byte
 }
 
 // The directions of a link.
@@ -49,10 +48,7 @@ type node struct {
 	// peer holds the start of the node's public key, as peerTag returns it.
 	peer atomic.Uint64
 	// delay is the one-way delay of the node's link.
-	delay  time.Duration
-	buffer time.Duration
-	// loss is the share of packets that the node's link loses, in each direction.
-	loss            float64
+	delay           time.Duration
 	cone, symmetric bool
 	isDonor         bool
 	isSeed          bool
@@ -89,8 +85,6 @@ type segment struct {
 	// end is how many bytes have been written to the connection, up to and including these frames.
 	end  int64
 	size size
-	// warm is the link capacity, in bytes, that the connection had used before these frames since it was last idle for long.
-	warm float32
 	// blocked means that the Write is waiting for a notice of the kind admitted.
 	blocked bool
 	// last means that the writer has closed the connection.

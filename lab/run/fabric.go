@@ -58,18 +58,13 @@ type emulated struct {
 }
 
 // Emulate makes emulated links for a plan, with their shared state in the new folder dir.
-func Emulate(dir string, p *plan.Plan) (Fabric, error) { return emulate(dir, p, link.Emulated) }
-
-// Calibrate is like Emulate, but makes calibrated links.
-func Calibrate(dir string, p *plan.Plan) (Fabric, error) { return emulate(dir, p, link.Calibrated) }
-
-func emulate(dir string, p *plan.Plan, kind link.Kind) (Fabric, error) {
+func Emulate(dir string, p *plan.Plan) (Fabric, error) {
 	// All runs use the same addresses, so those that overlap need different ports.
 	free, err := loopback.FreeAddr()
 	if err != nil {
 		return nil, err
 	}
-	net, err := link.Create(dir, p, kind)
+	net, err := link.Create(dir, p)
 	if err != nil {
 		return nil, err
 	}
