@@ -59,6 +59,10 @@ type lab struct {
 
 func newLab(t *testing.T, how, scenario string, args ...string) *lab {
 	t.Parallel()
+	return newSerialLab(t, how, scenario, args...)
+}
+
+func newSerialLab(t *testing.T, how, scenario string, args ...string) *lab {
 	l := &lab{t: t, out: t.TempDir()}
 	l.Cmd = exec.CommandContext(t.Context(), os.Args[0], append([]string{"run", scenario, "--out", l.out}, args...)...)
 	l.Env = append(os.Environ(), standInVar+"="+how, "KESTREL_LAB_TEST_RUN="+l.out)

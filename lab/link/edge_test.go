@@ -135,7 +135,7 @@ func TestLoneTransfer(t *testing.T) {
 			if took, least := time.Since(began), handshake+transfer+20*time.Millisecond-tick; took < least {
 				t.Errorf("it took %v, under %v", took, least)
 			}
-			if took, least := <-wrote, handshake+transfer-Emulated.queueLimit(); took < least {
+			if took, least := <-wrote, handshake+transfer-queueLimit; took < least {
 				t.Errorf("the last Write returned after %v, under %v", took, least)
 			}
 			if got := s.Counts(2).WeightsReceived; got != int64(5e6/scale) {
