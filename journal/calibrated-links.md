@@ -1,7 +1,8 @@
 # Calibrated links
 
-**Decision.** The lab's calibrated links add a few measured effects of real packets, such as overhead, queueing and loss, to the cheap emulation. This stands.
-They have since gained [a model of the governor](one-upload-window.md).
+**Decision.** The lab's calibrated links add a few measured effects of real packets, such as overhead, queueing and loss, to the cheap emulation. This no longer stands:
+[virtual links](virtual-links.md) replaced them, because they missed half of the wait on real packets. The simulation still uses their numbers.
+They had gained [a model of the governor](one-upload-window.md).
 
 ## The problem
 

@@ -65,7 +65,7 @@ func newLab(t *testing.T, how, scenario string, args ...string) *lab {
 func newSerialLab(t *testing.T, how, scenario string, args ...string) *lab {
 	l := &lab{t: t, out: t.TempDir()}
 	l.Cmd = exec.CommandContext(t.Context(), os.Args[0], append([]string{"run", scenario, "--out", l.out}, args...)...)
-	l.Env = append(os.Environ(), standInVar+"="+how, "KESTREL_LAB_TEST_RUN="+l.out)
+	l.Env = append(os.Environ(), standInVar+"="+how, l.mark())
 	l.Stdout = &l.stdout
 	l.Stderr = &l.stderr
 	return l
@@ -104,11 +104,14 @@ func (l *lab) finish() (r report.Report, turns []report.Turn) {
 	return r, turns
 }
 
+// mark is the entry of the environment by which this run's processes are known. Its length is fixed, as a run that repeats needs.
+func (l *lab) mark() string { return "KESTREL_LAB_TEST_RUN=" + workload.Digest(l.out) }
+
 // processes counts those that have this run's environment.
 func (l *lab) processes() (n int) {
 	paths, _ := filepath.Glob("/proc/[0-9]*/environ")
 	for _, path := range paths {
-		if env, _ := os.ReadFile(path); bytes.Contains(env, []byte("_RUN="+l.out+"\x00")) {
+		if env, _ := os.ReadFile(path); bytes.Contains(env, []byte(l.mark()+"\x00")) {
 			n++
 		}
 	}
