@@ -150,6 +150,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [deleting-for-room](deleting-for-room.md): When a deletion frees nothing.
 - [gaps-in-the-record](gaps-in-the-record.md): Conversations that the record of replies has missed.
 - [coding-tools](coding-tools.md): What the chat APIs accept from coding tools.
+- [kept-models](kept-models.md): A model that its owner has saved is kept until `rm`.
 
 ## Engines
 
@@ -194,6 +195,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [what-the-fixes-cost](what-the-fixes-cost.md): What the fixes since 82c33128 cost a pull and a reply.
 - [simulation-on-all-cores](simulation-on-all-cores.md): The simulation runs on all cores.
 - [simulated-rate-error](simulated-rate-error.md): Simulated nodes are wrong about their uplinks.
+- [virtual-links](virtual-links.md): Virtual links.
 
 ## Testing
 

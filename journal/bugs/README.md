@@ -10,8 +10,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [9.12-rare-slice-with-no-tracker-or-seed](9.12-rare-slice-with-no-tracker-or-seed.md): With neither a tracker nor a seed, a chat in a swarm of thousands can miss a rare slice whose holder is alive.
 - [9.14-gpu-guard-not-run-again](9.14-gpu-guard-not-run-again.md): The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU.
 - [9.24-pull-hung-once](9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
-- [chat-and-export-starve-each-other-under-a-cap](chat-and-export-starve-each-other-under-a-cap.md): Under `max-download`, a chat and an export in a small cache starve each other for ever.
-- [chat-that-waits-out-an-outage-gets-a-replaced-version](chat-that-waits-out-an-outage-gets-a-replaced-version.md): A new conversation that waits out an outage downloads the replaced version, and is answered by it.
 - [donor-moved-before-the-upgrade-stays-idle](donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
 - [new-swarm-never-evicts-inherited-copies](new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [refused-change-from-a-spare-stops-a-model](refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model until `catch-up`.
@@ -19,8 +17,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [some-repairs-outlast-their-bound](some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle or slow donor, or a tracker that lies.
 - [tiny-donor-gets-no-trial](tiny-donor-gets-no-trial.md): In a full swarm, a donor with room for one slice gets no trial while a missing slice has no source.
 - [untrusted-surplus-blocks-repair](untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
-- [wiped-chatter-calls-a-current-version-unpublished](wiped-chatter-calls-a-current-version-unpublished.md): During a short outage, a chatter with an empty or old disk says that the current version is no longer published.
-- [wiped-chatter-changes-a-conversations-version](wiped-chatter-changes-a-conversations-version.md): After a chatter loses its disk, an API conversation goes on with another version.
 
 ## Inherent
 
@@ -31,6 +27,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [9.5-enrolled-liar-is-one-false-copy](9.5-enrolled-liar-is-one-false-copy.md): An enrolled donor that lies is one false copy.
 - [closing-answer-token-stays-in-the-content](closing-answer-token-stays-in-the-content.md): The token `</answer>` stays in the content if words follow it.
 - [donors-forced-together-lose-a-retired-version](donors-forced-together-lose-a-retired-version.md): Donors that are forced a second apart lose half of a retired version that would have fitted.
+- [wiped-chatter-changes-a-conversations-version](wiped-chatter-changes-a-conversations-version.md): After a chatter loses its disk, an API conversation goes on with another version.
 
 ## Fixed
 
@@ -222,6 +219,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [alt-arrow-moves-one-letter](alt-arrow-moves-one-letter.md): Alt-Left moved by one letter, on terminals that send it as Esc and Left.
 - [anchor-in-a-group-cuts-the-value](anchor-in-a-group-cuts-the-value.md): A pattern with an anchor in only one alternative silently cut a value.
 - [angle-brackets-miscount-length](angle-brackets-miscount-length.md): In a required call between tags, a valid string with `<` in it could not be ended.
+- [another-chat-evicts-the-only-copy-of-a-saved-model](another-chat-evicts-the-only-copy-of-a-saved-model.md): A chat with one model silently destroyed the only copy of another that the user had saved.
 - [answer-tags-reach-content](answer-tags-reach-content.md): The tags around an answer of Hunyuan or ERNIE came as content.
 - [answer-tags-reach-the-content](answer-tags-reach-the-content.md): An answer kept its `<answer>` tags if it began with a space.
 - [answer-that-begins-with-think-is-empty](answer-that-begins-with-think-is-empty.md): An answer that began by naming `<think>` came as reasoning.
@@ -302,6 +300,8 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [catch-up-undoes-a-withdrawal-for-an-address](catch-up-undoes-a-withdrawal-for-an-address.md): `catch-up` undid a withdrawal or a replacement for the sake of a web address.
 - [catch-up-wakes-the-old-seed](catch-up-wakes-the-old-seed.md): After a move, `catch-up` on the old server set its seed against the new one.
 - [changed-first-part-hides-all-parts](changed-first-part-hides-all-parts.md): If the first part of a split model changed on its web server, no other part was fetched.
+- [chat-and-export-starve-each-other-under-a-cap](chat-and-export-starve-each-other-under-a-cap.md): Under `max-download`, a chat and an export in a small cache starve each other for ever.
+- [chat-that-waits-out-an-outage-gets-a-replaced-version](chat-that-waits-out-an-outage-gets-a-replaced-version.md): A new conversation that waits out an outage downloads the replaced version, and is answered by it.
 - [chats-deadlock-in-a-small-cache](chats-deadlock-in-a-small-cache.md): Chats at the same time, through a small cache, hung with no error.
 - [chatters-hide-witnesses](chatters-hide-witnesses.md): In a crowded swarm, `leave` and a lowered cap found no witness, although other donors had every slice.
 - [child-is-another-program](child-is-another-program.md): After the program's file was replaced or deleted, a running node could not start llama.cpp.
@@ -1260,6 +1260,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [web-overhead-escapes-the-caps](web-overhead-escapes-the-caps.md): Handshakes with a web server, and answers that were not read, escaped `max-download` and `monthly-cap`.
 - [web-search-is-ignored](web-search-is-ignored.md): `web_search_options: {}` was accepted and ignored.
 - [week-deletes-a-replaced-versions-last-copies](week-deletes-a-replaced-versions-last-copies.md): A week after `publish`, donors with ample room deleted every copy of the earlier version.
+- [wiped-chatter-calls-a-current-version-unpublished](wiped-chatter-calls-a-current-version-unpublished.md): During a short outage, a chatter with an empty or old disk says that the current version is no longer published.
 - [withdrawal-in-a-pause-is-not-sent](withdrawal-in-a-pause-is-not-sent.md): A withdrawal did not reach a second tracker while the seed was paused.
 - [withdrawal-revives-replaced-version](withdrawal-revives-replaced-version.md): After a withdrawal, a version that had been replaced answered to the bare name.
 - [withdrawn-copies-block-later-leavers](withdrawn-copies-block-later-leavers.md): After a withdrawal, `leave` found no other copy of slices that running donors held.
