@@ -1,6 +1,6 @@
 """Converts trained models to GGUF in the folder that is given, and writes expected.json beside them.
 
-That has tokens and prompts from transformers, and replies, embeddings and scores from llama-server. It exits 3 if a model cannot be had."""
+That has tokens and prompts from transformers, and replies, embeddings and scores from llama-server."""
 import contextlib
 import json
 import pathlib
@@ -57,11 +57,7 @@ def llama_server(name, *flags):
 
 folders = {}
 for name, (repository, kind) in MODELS.items():
-    try:
-        folders[name] = snapshot_download(repository, allow_patterns=["*.json", "*.txt", "model*.safetensors", "README.md"])
-    except OSError as error:
-        print(error, file=sys.stderr)
-        sys.exit(3)
+    folders[name] = snapshot_download(repository, allow_patterns=["*.json", "*.txt", "model*.safetensors", "README.md"])
     subprocess.run([sys.executable, shutil.which("convert_hf_to_gguf.py"), folders[name], "--outtype", kind, "--outfile", OUT / f"{name}.gguf"], check=True)
 
 tokenizer = AutoTokenizer.from_pretrained(folders["granite"])
@@ -72,6 +68,8 @@ with llama_server("granite", "--ctx-size", "1024") as post:
         "prompt_tokens": len(tokenizer.apply_chat_template(messages, add_generation_prompt=True)),
         "reply": post("/v1/chat/completions", {"messages": messages, "temperature": 0})["choices"][0]["message"]["content"],
     } for messages in CONVERSATIONS]
+    request = {"messages": CONVERSATIONS[0], "temperature": 0, "logprobs": True, "top_logprobs": 3}
+    expected["logprobs"] = post("/v1/chat/completions", request)["choices"][0]["logprobs"]["content"]
 with llama_server("embedder", "--embeddings") as post:
     expected["embeddings"] = [entry["embedding"] for entry in post("/v1/embeddings", {"input": TEXTS})["data"]]
 with llama_server("reranker", "--reranking") as post:

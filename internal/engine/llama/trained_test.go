@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 	"github.com/kestrel-commons/kestrel/internal/engine/sample"
 )
@@ -51,7 +52,7 @@ func BenchmarkDraftsOfATrainedModel(b *testing.B) {
 				}
 				req.MaxTokens = 1
 				w := newDistantWeights(b, llamatest.Trained(b, "granite.gguf"), 0)
-				e := w.engine(b, cfg)
+				e := llama.New(cfg, w.Manifest, w)
 				chat(b, e, req)
 				before := len(w.acquired)
 				req.MaxTokens = replyTokens
