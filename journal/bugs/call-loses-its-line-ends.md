@@ -9,8 +9,8 @@
 **Cause.** Every template with `<parameter=` in its source was given Qwen3-Coder's layout, which has a line break on each side of a value. MiMo's has none.
 The probe at load rendered a call with no arguments, so it could not notice.
 
-**Fix.** `learnCalls` renders a call with two plain values, and gives the family's patterns the white space that it finds there. The parser and the grammar both follow those patterns.
-It then renders values with white space at both ends, characters that markup escapes, a list and a boolean, and has the parser read them.
+**Fix.** `readsOwnCalls` renders values with white space at both ends, characters that markup escapes, a list and a boolean, and has the parser read them.
+If they come back changed, the patterns are [derived from the template](../learning-a-templates-markup.md), and tried in the same way. The parser and the grammar both follow those patterns.
 
 | a template that | before | now |
 |---|---|---|
@@ -20,6 +20,6 @@ It then renders values with white space at both ends, characters that markup esc
 
 A second entry in the table of families would have fixed MiMo alone. Of the 45 real templates with tools that the tests have, none changed its patterns or lost its tools.
 
-**Cost.** Two more renderings of three messages at load.
+**Cost.** A few more renderings of three messages at load.
 
 **Test.** `TestAValueKeepsItsWhiteSpaceInEveryLayout`, `TestARequiredCallHasItsTemplatesLayout`, `TestToolsAreRefusedIfTheTemplateChangesAValue`, `TestATemplateThatPrintsItsArgumentsIsGivenJSON`.

@@ -1,44 +1,84 @@
 package dialect
 
-// A family's signature says which tags its calls have, but not how one template lays them out. This file finds that out by
-// rendering calls, and then checks that the parser reads them back unchanged. See journal/bugs/call-loses-its-line-ends.md.
+// A family's signature says which tags its calls have, but not how one template lays them out. This file checks that the parser
+// reads a template's calls back unchanged, and otherwise tries the markup that derive.go finds.
 
 import (
 	"cmp"
 	"encoding/json"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
 const (
-	// plainArguments are those of the call from which a layout is learnt.
-	plainArguments = `{"a": "` + probe + `a", "b": "` + probe + `b"}`
+	// plainArguments are those of the calls from which markup is derived.
+	plainArguments = `{"` + probe + `1": "` + probe + `2", "` + probe + `3": "` + probe + `4"}`
 	// awkwardArguments have what a template might change: white space at both ends, characters that markup escapes, and other types.
 	awkwardArguments = `{"a": "\n  <i> & \"é\" \\n\n", "b": " 42 ", "c": [1, "x"], "d": true}`
 	probedParameters = `{"type": "object", "properties": {"a": {"type": "string"}, "b": {"type": "string"}, "c": {"type": "array"}, "d": {"type": "boolean"}}}`
 )
 
-// learnCalls finds out in which form the template wants a call's arguments, and how it lays them out. It reports whether the
-// parser reads the template's calls exactly. A model writes calls as its template does, so otherwise it can be offered no tools.
-func (t *Template) learnCalls() (isExact bool) {
+// plainArgumentsPart matches each key and value of plainArguments.
+var plainArgumentsPart = regexp.MustCompile(probe + `[1-4]`)
+
+// learnMarkup corrects the family's markup wherever the template renders other markup.
+func (t *Template) learnMarkup(special []Token) {
+	if think, found := t.deriveThink(); found && t.start != inHeader && !strings.Contains(t.think.end, think.end) {
+		t.think = think
+		t.reasons = true
+	}
+	t.foreignCalls = (t.foreignCalls || (t.rendersCalls && !t.readsOwnCalls())) && !t.adoptDerivedCalls()
+	t.foreignTags = slices.DeleteFunc(slices.Clone(t.foreignTags), t.hasInMarkup)
+	t.tags = t.tagsAmong(special)
+}
+
+// readsOwnCalls finds out in which form the template wants a call's arguments, and reports whether the parser reads its calls exactly.
+// A model writes calls as its template does, so otherwise it can be offered no tools.
+func (t *Template) readsOwnCalls() bool {
 	showsCalls := false
 	for _, t.takesArgumentsAsText = range []bool{false, true} {
-		plain := t.renderCall(plainArguments)
-		if plain == "" {
-			continue
-		}
-		showsCalls = true
-		t.learnSpacing(plain)
 		if t.readsBack(plainArguments) && t.readsBack(awkwardArguments) {
 			return true
 		}
+		showsCalls = showsCalls || t.renderCall(plainArguments) != ""
 	}
 	t.takesArgumentsAsText = false
 	return !showsCalls
 }
+
+// adoptDerivedCalls replaces the family's markup for calls with the template's own, and reports whether that reads its calls exactly.
+// If not, it changes nothing.
+func (t *Template) adoptDerivedCalls() bool {
+	for _, asText := range []bool{false, true} {
+		trial := *t
+		trial.takesArgumentsAsText = asText
+		trial.rendersCalls = true
+		trial.rendersResults = true
+		trial.rendersTools = true
+		calls, call, argument, found := trial.deriveCalls()
+		if !found || t.start == inHeader {
+			continue
+		}
+		trial.dialect = dialect{
+			calls: calls, call: call, argument: argument,
+			think: t.think, wrapper: t.wrapper, shortGap: t.shortGap, unknown: t.unknown, foreignTags: t.foreignTags, sampling: t.sampling,
+		}
+		if withoutSpace(string(call)) == withoutSpace(string(t.call)) {
+			trial.variant = t.variant
+		}
+		if trial.readsBack(plainArguments) && trial.readsBack(awkwardArguments) && !trial.dropsTools() {
+			*t = trial
+			return true
+		}
+	}
+	return false
+}
+
+func withoutSpace(text string) string { return strings.Join(strings.Fields(text), "") }
 
 // renderCall returns a prompt in which the model has called the tool named probe, or "" if the template shows no such call.
 func (t *Template) renderCall(arguments string) string {
@@ -73,56 +113,4 @@ func (t *Template) readsBack(arguments string) bool {
 func isSameJSON(a, b string) bool {
 	var x, y any
 	return json.Unmarshal([]byte(a), &x) == nil && json.Unmarshal([]byte(b), &y) == nil && reflect.DeepEqual(x, y)
-}
-
-// learnSpacing gives the patterns the white space that they have in a prompt with a call of plainArguments. Where values stand
-// as they are between tags, only that says which white space belongs to a value.
-func (d *dialect) learnSpacing(prompt string) {
-	before, after, hasArguments := strings.Cut(string(d.call), "$ARGUMENTS")
-	if !hasArguments {
-		return
-	}
-	// The white space around a whole call divides it from other text, and stays as it is.
-	head := trimLeft(before)
-	tail := strings.TrimSpace(after)
-	pieces := []pattern{pattern(head), d.argument, d.argument, pattern(tail)}
-	var expression string
-	for _, piece := range pieces {
-		expression += piece.withAnySpacing()
-	}
-	found := regexp.MustCompile(expression).FindStringSubmatch(prompt)
-	if found == nil {
-		return
-	}
-	literals := found[1:]
-	for i, piece := range pieces {
-		parts := piece.parts()
-		for n, part := range parts {
-			if part[0] != '$' {
-				parts[n] = literals[0]
-				literals = literals[1:]
-			}
-		}
-		pieces[i] = pattern(strings.Join(parts, ""))
-	}
-	// White space before the first argument may belong to the name, so the second one shows the pattern.
-	d.argument = pieces[2]
-	d.call = pattern(strings.TrimSuffix(before, head) + trimLeft(string(pieces[0])) + "$ARGUMENTS" + strings.TrimSpace(string(pieces[3])) + strings.TrimPrefix(after, tail))
-}
-
-// withAnySpacing returns a regular expression for the pattern in a call of plainArguments. It has a group for each literal text,
-// in which any white space may stand around each word.
-func (p pattern) withAnySpacing() (expression string) {
-	for _, part := range p.parts() {
-		if part[0] == '$' {
-			expression += `\s*[\w-]+`
-			continue
-		}
-		quoted := words(part)
-		for i, word := range quoted {
-			quoted[i] = regexp.QuoteMeta(word)
-		}
-		expression += `(\s*` + strings.Join(quoted, `\s*`) + `\s*)`
-	}
-	return expression
 }

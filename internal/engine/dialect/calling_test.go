@@ -10,7 +10,7 @@ import (
 
 // callingTemplate returns a template that writes each call in the given way.
 func callingTemplate(call string) string {
-	return "{{ tools or '' }}{% for m in messages %}{{ m.content }}{% for c in m.tool_calls %}" + call + "{% endfor %}{% endfor %}"
+	return "{{ tools or '' }}{% for m in messages %}<|turn|>{{ m.content }}{% for c in m.tool_calls %}" + call + "{% endfor %}<|done|>{% endfor %}"
 }
 
 // A layout is a call's markup, in which NAME, KEY and VALUE stand for those.

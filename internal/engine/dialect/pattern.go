@@ -288,7 +288,7 @@ func (d dialect) valuesHaveOwnLines() bool { return strings.Contains(string(d.ar
 // withoutPadding returns the text between an argument's tags, less the white space that the pattern has on each side of a value.
 func (d dialect) withoutPadding(text string) string {
 	before, after, _ := strings.Cut(string(d.argument), "$VALUE")
-	text = strings.TrimPrefix(text, before[len(strings.TrimRightFunc(before, unicode.IsSpace)):])
+	text = strings.TrimPrefix(text, before[len(trimRight(before)):])
 	return strings.TrimSuffix(text, strings.TrimSuffix(after, trimLeft(after)))
 }
 
@@ -398,3 +398,5 @@ func (r *reader) typed(key, kind string, texts map[string]string) string {
 }
 
 func trimLeft(text string) string { return strings.TrimLeftFunc(text, unicode.IsSpace) }
+
+func trimRight(text string) string { return strings.TrimRightFunc(text, unicode.IsSpace) }

@@ -29,7 +29,7 @@ func CheckTemplate(source string) error {
 }
 
 // learnForms finds out how the template wants each role's content, how it is told whether to reason, and what it does with tools.
-func (t *Template) learnForms() {
+func (t *Template) learnForms(special []Token) {
 	t.options.MaxWorkBytes = maxProbeWorkBytes
 	defer func() { t.options.MaxWorkBytes = 0 }()
 	var req engine.Request
@@ -57,7 +57,7 @@ func (t *Template) learnForms() {
 	t.learnEfforts()
 	if !t.ignoresUser {
 		t.rendersTools = t.rendersTools && !t.dropsTools()
-		t.foreignCalls = t.foreignCalls || (t.rendersCalls && !t.learnCalls())
+		t.learnMarkup(special)
 	}
 }
 

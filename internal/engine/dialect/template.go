@@ -73,7 +73,7 @@ func Compile(source string, named map[string]string, special []Token) (*Template
 	}
 	t.reserve(special)
 	t.options.Rejoined = t.reserved.rejoined
-	t.learnForms()
+	t.learnForms(special)
 	return t, nil
 }
 

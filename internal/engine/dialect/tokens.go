@@ -49,16 +49,27 @@ func (d dialect) withVocabulary(template string, special []Token) dialect {
 	if !reasons {
 		d.think = d.otherThink
 	}
+	d.tags = d.tagsAmong(special)
+	return d
+}
+
+// tagsAmong returns those special tokens that are in the dialect's markup, the longest first, as a tokenizer finds them.
+func (d dialect) tagsAmong(special []Token) (tags []Token) {
 	texts := d.texts()
 	for _, token := range special {
 		isTag := len(token.Text) > 1 && (token.Control || strings.ContainsAny(token.Text, "<[｜◁"))
 		if isTag && slices.ContainsFunc(texts, func(text *string) bool { return strings.Contains(*text, token.Text) }) {
-			d.tags = append(d.tags, token)
+			tags = append(tags, token)
 		}
 	}
-	// A tokenizer finds the longest first.
-	slices.SortStableFunc(d.tags, func(a, b Token) int { return cmp.Compare(len(b.Text), len(a.Text)) })
-	return d
+	slices.SortStableFunc(tags, func(a, b Token) int { return cmp.Compare(len(b.Text), len(a.Text)) })
+	return tags
+}
+
+// hasInMarkup reports whether a tag is a part of the markup that the parser can interpret.
+func (d dialect) hasInMarkup(tag string) bool {
+	d.foreignTags = nil
+	return slices.ContainsFunc(d.texts(), func(text *string) bool { return strings.Contains(*text, tag) })
 }
 
 // texts returns every field of the dialect that holds markup.

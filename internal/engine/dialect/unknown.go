@@ -2,7 +2,7 @@ package dialect
 
 // This file handles models whose family is not in the table of dialects. If such a model has no
 // markup of its own for reasoning and tool calls, the prompt tells it to use a common one. If it
-// has its own markup, it would write that anyway, and the parser could not interpret it. So a
+// has its own markup, it would write that anyway. Where derive.go cannot learn that markup, a
 // request that is likely to produce such markup is refused, and a reply that contains it fails. The
 // markup is never passed to the user as content.
 
@@ -38,8 +38,7 @@ func (d dialect) otherTags(template string) (tags []string) {
 	for _, open := range found {
 		end := open[:1] + "/" + open[1:]
 		isForReplies := reasoningTag.MatchString(open) || strings.Contains(open, "tool_call")
-		isKnown := slices.ContainsFunc(d.texts(), func(text *string) bool { return strings.Contains(*text, open) })
-		if isForReplies && !isKnown && slices.Contains(found, end) {
+		if isForReplies && !d.hasInMarkup(open) && slices.Contains(found, end) {
 			tags = append(tags, open, end)
 		}
 	}
@@ -60,7 +59,7 @@ func (d dialect) isForeignTag(token string) bool {
 		return false
 	}
 	isTag := token != "" && markupTag.FindString(token) == token
-	return isTag && !isCommonTag(token)
+	return isTag && !isCommonTag(token) && !d.hasInMarkup(token)
 }
 
 // checkMarkup refuses a request that would make the model write markup that the parser cannot

@@ -23,12 +23,11 @@ func TestUnknownMarkupIsRefusedAndNeverContent(t *testing.T) {
 		replies []string
 	}{
 		{llamatest.TemplateGemma4, true, []string{"<|channel>¦thought\nHm.¦<channel|>¦Yes.", "<|tool¦_call>¦call:write{}¦<tool_call|>"}},
-		{llamatest.TemplateMistralMedium, true, []string{"[THINK]¦Hm.¦[/THINK]¦Yes.", "[TOOL_CALLS]¦write¦[ARGS]¦{}"}},
 		{llamatest.TemplateLFM2, false, []string{"<|tool_call_start|>¦[write()]¦<|tool_call_end|>"}},
 	} {
 		t.Run(family.template, func(t *testing.T) {
-			// Without their signatures, the templates of Gemma and Mistral are those of unknown families.
-			source := strings.NewReplacer("<|tool_call>call:", "<|tool_call>run:", "[ARGS]", "[WITH]").Replace(llamatest.Template(t, family.template))
+			// Without its signature, Gemma's template is that of an unknown family.
+			source := strings.ReplaceAll(llamatest.Template(t, family.template), "<|tool_call>call:", "<|tool_call>run:")
 			template, err := Compile(source, nil, nil)
 			if err != nil {
 				t.Fatal(err)

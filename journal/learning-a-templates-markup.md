@@ -1,0 +1,38 @@
+# Learning a template's markup by rendering it
+
+**Decision.** Where the table of families does not read a template's calls back, the patterns are derived from renderings, and kept only if they read an awkward call exactly. This stands. It covers fewer families than llama.cpp does.
+
+## The problem
+
+Tools were refused for any model outside the table, MiniMax M2 and Tencent's Hy3 among them, and each new family needed an entry. Worse, a signature in a template's source [could pick the wrong entry](bugs/call-loses-its-line-ends.md).
+A source says little anyway: Hy3's builds every tag with `format`.
+
+## How it works
+
+A reply of words shows where the model's turn begins and ends. A reply of two calls, each with two arguments, shows the rest: what comes before or after both calls is a call's pattern, and what remains encloses them.
+The same holds for the two arguments. Texts are compared by whole tags and words, since `<invoke` and `</minimax:tool_call>` share a character that belongs to neither's end.
+
+The result is a `dialect` like those of the table. So the parser, the grammar, and the rules for quotations and for replies that are cut short are the same code.
+
+| option | result |
+|---|---|
+| more entries in the table | Exact, but always a release behind |
+| keep the family's tags, and learn only their white space | Commit b63f1b99 did that. It fixed MiMo and gained no family, and deriving replaced it |
+| derive everything, and delete the table | The table knows what no template shows: second forms that models write, types of values, headers, and the recommended sampling. And GLM's turn has no tag at its end, so nothing says where its calls stop |
+| **the table first, and then deriving** | No template that worked has changed: 101 real ones give the same prompts at every level of reasoning |
+
+## What was checked
+
+Deriving gives the table's own patterns for six real templates, of Qwen3, Qwen3-Coder, Qwen3.5, Ministral, Laguna and Nemotron 3. MiniMax M2's, Hy3's and Seed-OSS's layouts are tested on templates of our own that have the same markup.
+Their real templates were not at hand to run, and no trained model of a new family has made a call.
+
+Of 6,000 random layouts, 2,397 were accepted at first, and 20 of those misread their own calls. Nearly all ended with a tab, which was not trimmed. One left its calls in the content, since a letter came before its first tag. Both causes are fixed. One layout that opens an argument with a closing tag is still accepted, and fails with an error.
+
+## What is still refused
+
+| markup | as in | what it would take |
+|---|---|---|
+| an id within a call | Solar Open, Mistral Small 3.2 | a slot for it, and ids of the form that the template demands |
+| a list of JSON objects | FireFunction | a separator in the grammar, and calls that no tag opens |
+| Python's syntax, or tags named for their keys | LFM2, MiniMax M3 | a notation of their own, as Gemma has |
+| none, since the template never shows a call | Granite 3, Phi-4 mini | an entry in the table. Granite 3.1 1B wrote `<tool_call>` in plain text, although its prompt asked for the token `<|tool_call|>` |
