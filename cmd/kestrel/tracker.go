@@ -43,6 +43,7 @@ func (o *trackerOptions) flags(cmd *cobra.Command) {
 // start starts the tracker that cfg describes, with these options.
 func (o *trackerOptions) start(ctx context.Context, dir datadir.Dir, cfg node.Config) (*node.Tracker, error) {
 	cfg.Hosting = o.hosting
+	cfg.Hosting.OnThisMachine = dir.HasNode(wire.Seed)
 	cfg.NewSwarm = o.newSwarm
 	folder, noFolder := dir.OpenOperator()
 	// A snapshot leaves no sign, not even one from before the swarm's first start.

@@ -73,7 +73,7 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 	p.exchange = exchange.New(exchange.Config{
 		Host: p.host, Trackers: p.trackers, Metadata: p.metadata, Reader: holdings, Store: downloads,
 		Web: p.web, Up: p.up, Down: p.down, Rates: p.startLinkMemory().Rates, Patience: p.cfg.Patience, Log: p.log,
-		SeedOnly: p.cfg.SeedOnly, NoRelay: p.cfg.NoRelay, Private: p.cfg.Private,
+		SeedOnly: p.cfg.SeedOnly, NoRelay: p.cfg.NoRelay, Private: p.cfg.Private, AllowLookup: p.trackerClient.Pauses.AllowLookup,
 	})
 	p.trackerClient.SetLoad(p.exchange.Load)
 	p.trackerClient.SetActivity(p.exchange.Activity)

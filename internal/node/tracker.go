@@ -40,7 +40,7 @@ func StartTracker(ctx context.Context, cfg Config) (*Tracker, error) {
 		t.markReplaced = func() { cancel(ErrReplaced) }
 		t.tracker = tracker.New(tracker.Config{
 			Build: cfg.Build, Host: n.host, Key: n.key, Metadata: n.metadata, Uplink: n.relayCap, Log: n.log,
-			NewSwarm: cfg.NewSwarm, Restored: cfg.Restored,
+			NewSwarm: cfg.NewSwarm, Restored: cfg.Restored, SharesLink: cfg.Hosting.OnThisMachine,
 		})
 		t.rememberSpreading()
 		n.tasks.Go(t.keepHistory)

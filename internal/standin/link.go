@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/network/transport"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -64,6 +65,7 @@ type link struct {
 // A query is a question that is waiting for a stand-in's answer, which must be a message of the given kind.
 type query struct {
 	kind   wire.Kind
+	topic  trackerclient.Topic
 	answer chan<- wire.Message
 }
 
@@ -182,6 +184,7 @@ func (l *link) handle(message wire.Message) error {
 	if len(l.unanswered) == 0 || l.unanswered[0].kind != message.Kind() {
 		return fmt.Errorf("%w: a stand-in sent a message of kind %d, which answers none of this node's queries", wire.ErrMalformed, message.Kind())
 	}
+	c.cfg.Trackers.Pauses.Note(l.peer.ID, l.unanswered[0].topic, message)
 	l.unanswered[0].answer <- message
 	l.owesManifest = l.owesManifest && message.Kind() != wire.KindManifest
 	l.unanswered = l.unanswered[1:]
@@ -220,10 +223,12 @@ func ask[A wire.Message](ctx context.Context, l *link, message wire.Message) (no
 		c.mu.Lock()
 		forManifest := none.Kind() == wire.KindManifest
 		// Only one manifest is asked for at a time, since a second copy would only queue behind the first.
-		room := len(l.unanswered) < maxUnanswered && !(forManifest && l.owesManifest)
+		topic := trackerclient.TopicOf(message)
+		mustWait := (forManifest && l.owesManifest) || c.cfg.Trackers.Pauses.Holds(l.peer.ID, topic)
+		room := len(l.unanswered) < maxUnanswered && !mustWait
 		if room {
 			l.owesManifest = l.owesManifest || forManifest
-			l.unanswered = append(l.unanswered, query{kind: none.Kind(), answer: answer})
+			l.unanswered = append(l.unanswered, query{kind: none.Kind(), topic: topic, answer: answer})
 		}
 		c.mu.Unlock()
 		if room {

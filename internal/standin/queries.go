@@ -36,6 +36,9 @@ func (c *Client) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Cla
 		return c.lookupWithoutTrackers(ctx, refs, class), nil
 	}
 	lists, err := c.cfg.Trackers.Lookup(ctx, refs, class)
+	if errors.Is(err, trackerclient.ErrPaused) {
+		return nil, err
+	}
 	positions := c.unhelped(refs, lists, class)
 	if len(positions) == 0 {
 		return lists, err

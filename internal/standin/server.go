@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/tracker/querypace"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -63,6 +64,8 @@ type Server struct {
 	outdated <-chan struct{}
 	// ticked is when the index was last told the time, so that it could expire old entries.
 	ticked time.Time
+	// pacer leaves a seed's uplink to the weights. A donor has too few members to need that.
+	pacer querypace.Pacer
 }
 
 // A member is a peer that is attached to the Server.
@@ -158,11 +161,11 @@ func (s *Server) handle(ctx context.Context, m *member, message wire.Message) (a
 		if len(message.Refs) > wire.MaxStandInRefs {
 			return nil, fmt.Errorf("%w: a lookup of %d slices is more than a stand-in allows", wire.ErrMalformed, len(message.Refs))
 		}
-		answers = append(answers, s.lookup(m, message, now))
+		answers = append(answers, s.pacer.Sources(s.lookup(m, message, now), m.conn.Subnet(), now))
 	case *wire.FindNeighbours:
-		answers = append(answers, s.neighbours(m, message, now))
+		answers = append(answers, s.pacer.Sources(s.neighbours(m, message, now), m.conn.Subnet(), now))
 	case *wire.GetDemand:
-		answers = append(answers, &wire.Demands{Slices: s.index.Demand(message.Model, now)})
+		answers = append(answers, s.pacer.Demands(wire.Demands{Slices: s.index.Demand(message.Model, now)}, m.conn.Subnet(), now))
 	case *wire.GetManifest:
 		answers = append(answers, s.manifest(message.Name))
 	case *wire.Call:
@@ -269,6 +272,9 @@ func (s *Server) tendIndex(now time.Time) {
 	if now.Sub(s.ticked) >= time.Second {
 		s.ticked = now
 		s.index.Tick(now)
+		if s.self.Role == wire.Seed {
+			s.pacer.SetUplink(s.cfg.Load())
+		}
 	}
 }
 

@@ -127,6 +127,7 @@ func (s *session) handle(m wire.Message, now time.Time, lockAndHandle func(*sess
 		return nil
 	case *wire.Hello:
 		dropForgedVoucher(m)
+		s.sharesLink.Store(m.Self.Role == wire.Seed && t.cfg.SharesLink != nil && t.cfg.SharesLink(s.conn.Remote()))
 	}
 	return lockAndHandle(s, m)
 }

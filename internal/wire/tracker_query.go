@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/kestrel-commons/kestrel/internal/model/manifest"
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
 
 // A tracker answers every query with exactly one message, in the order asked,
 // so queries carry no numbers.
@@ -18,6 +22,16 @@ const (
 	MaxNeighbours = 128
 	MaxNameBytes  = 256
 )
+
+// MaxPause is the longest pause that an answer may ask for.
+const MaxPause = 5 * time.Minute
+
+// pause visits the last field of an answer to a query.
+func (c *codec) pause(ms *int) {
+	if !c.ended() {
+		bounded(c, ms, int(MaxPause.Milliseconds()))
+	}
+}
 
 // Lookup asks where some slices are, and says that the sender is about to
 // fetch them.
@@ -59,6 +73,8 @@ func (m *FindNeighbours) fields(c *codec) {
 // for FindNeighbours. A peer that is in many lists is encoded in full only once.
 type Sources struct {
 	Lists [][]Source
+	// PauseMs is how long the receiver is to wait before it sends this server the same kind of query about the same model.
+	PauseMs int
 }
 
 // Kind implements Message.
@@ -92,6 +108,7 @@ func (m *Sources) fields(c *codec) {
 			c.bool(&s.Whole)
 		})
 	})
+	c.pause(&m.PauseMs)
 }
 
 // GetDemand asks which slices of a model chats are likely to use.
@@ -125,6 +142,8 @@ type Demands struct {
 	// Patch means that Slices has only the changes to the list that GetDemand.Known names. Each entry then replaces any
 	// earlier one for its slice, and takes the slice off the list if its Asked is zero.
 	Patch bool
+	// PauseMs is as in Sources.
+	PauseMs int
 }
 
 // Kind implements Message.
@@ -138,6 +157,7 @@ func (m *Demands) fields(c *codec) {
 	})
 	number(c, &m.Digest)
 	c.bool(&m.Patch)
+	c.pause(&m.PauseMs)
 }
 
 // GetManifest asks for the manifest that the catalogue lists under a name. A staged model's is asked for as @ and its hash.

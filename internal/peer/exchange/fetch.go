@@ -121,6 +121,7 @@ func (x *Exchange) tick(f *fetch) {
 		_, listed := x.cfg.Metadata.Model(ref.Model)
 		return x.outOfReach(f, ref) || (exhausted && !listed && !f.cutOff)
 	})
+	f.outrunPauses(&x.cfg)
 	waited := f.patience.sinceBytes
 	switch {
 	case withdrawnAt >= 0:
@@ -131,6 +132,16 @@ func (x *Exchange) tick(f *fetch) {
 	case waited >= hurryTicks && f.class == wire.ClassDemand:
 		// Each of the chat's missing slices is moved to the front in turn, since some may have no source just now.
 		x.sched.Hurry(f.missing[waited%len(f.missing)])
+	}
+}
+
+// outrunPauses keeps a tracker's pause from failing a fetch. A pause spares the link of a busy seed. But that seed may have died
+// since, or may lack the model, and then only a lookup can find a holder.
+func (f *fetch) outrunPauses(cfg *Config) {
+	model := f.missing[0].Model
+	_, listed := cfg.Metadata.Model(model)
+	if cfg.AllowLookup != nil && f.patience.needsLookup(listed) {
+		cfg.AllowLookup(model)
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	capChunks = 4
 	// hurryTicks is how long a chat may receive nothing before its slices go ahead of other chats'. By default it is 20 s.
 	hurryTicks = patienceTicks / 3
+	// lookupTicks is how often a fetch that hears from no source may look its slices up despite a pause. By default it is 10 s.
+	lookupTicks = hurryTicks / 2
 	// relayTicks is how much longer a fetch waits, once its last resort has been a relay. By default it is 12 s.
 	relayTicks = patienceTicks / 5
 	// maxWebWait is how long after its last chunk a pull still waits out a web server's limit. The hub's lasts five minutes.
@@ -83,6 +85,12 @@ func (p *patience) suspectsThrottling(nodeBytes int64) bool {
 	}
 	p.suspected = true
 	return true
+}
+
+// needsLookup reports, every lookupTicks, that neither a chunk nor a seed's "busy" has come for hurryTicks. A fetch of a model that is
+// no longer listed gives up sooner than that, so it needs a lookup at every tick.
+func (p *patience) needsLookup(listed bool) bool {
+	return !listed || (p.sinceProgress >= hurryTicks && p.sinceProgress%lookupTicks == 0)
 }
 
 // mayTryRelay reports whether the node has had no chunk of any slice during a whole patience, and no relay has been tried.

@@ -62,6 +62,9 @@ type Config struct {
 
 // Client talks to the trackers for one node. It is safe for concurrent use, and may be used before Run is called.
 type Client struct {
+	// Pauses holds the pauses between queries that trackers and stand-ins have asked for.
+	Pauses Pauses
+
 	host      *network.Host
 	metadata  *metadata.Store
 	holdings  store.Reader

@@ -3,6 +3,7 @@ package trackerclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -49,10 +50,14 @@ func (d *demandLists) needsVote(ref manifest.Ref) bool {
 }
 
 // Demand returns the slices of a model that at least a quarter of chats use. Every index is
-// one that the model has, and no count is zero. The caller must not change the list.
+// one that the model has, and no count is zero. The caller must not change the list. While the trackers want a
+// pause, it returns the last list.
 func (c *Client) Demand(ctx context.Context, model manifest.ModelID) ([]wire.Demand, error) {
 	known := c.demand.get(model)
 	answer, err := ask[*wire.Demands](ctx, c, about(model), &wire.GetDemand{Model: model, Known: known.digest})
+	if errors.Is(err, ErrPaused) {
+		return known.slices, nil
+	}
 	m, ok := c.metadata.Model(model)
 	if err != nil || !ok {
 		return nil, err

@@ -13,7 +13,7 @@ import (
 
 // Lookup returns the sources of each slice, the best first and the seed last. It also lets the tracker name this node to others
 // as one that is fetching those slices. An empty list does not prove that nobody has a slice: ask again, and another tracker
-// will answer. If no tracker answers, every list holds the peers that the node remembers.
+// will answer. If no tracker answers, every list holds the peers that the node remembers. If the trackers want a pause, it returns ErrPaused.
 func (c *Client) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error) {
 	lists := make([][]wire.Source, 0, len(refs))
 	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
@@ -40,6 +40,9 @@ func (c *Client) lookup(ctx context.Context, query *wire.Lookup) ([][]wire.Sourc
 	subj := about(query.Refs[0].Model)
 	subj.preferred += detour
 	found, err := c.sources(ctx, subj, query, len(query.Refs))
+	if errors.Is(err, ErrPaused) {
+		return nil, err
+	}
 	noted := found
 	if err != nil {
 		noted = make([][]wire.Source, len(query.Refs))
@@ -104,9 +107,11 @@ func (c *Client) Remembered() []wire.Source { return c.book.sources() }
 // Remember adds peers that a seed has named to the address book, beside those that trackers have named.
 func (c *Client) Remember(lists [][]wire.Source) { c.book.note(lists, time.Now()) }
 
-// fallBack returns the remembered peers in place of the answer to a failed query. It returns the query's error if there are none, or if the query was cancelled.
+// fallBack returns the remembered peers in place of the answer to a failed query. It returns the query's error if there are none,
+// or if the query was cancelled or must wait.
 func (c *Client) fallBack(err error) ([]wire.Source, error) {
-	if remembered := c.book.sources(); len(remembered) > 0 && !errors.Is(err, context.Canceled) {
+	unanswered := !errors.Is(err, context.Canceled) && !errors.Is(err, ErrPaused)
+	if remembered := c.book.sources(); len(remembered) > 0 && unanswered {
 		return remembered, nil
 	}
 	return nil, err
