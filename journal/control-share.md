@@ -1,0 +1,66 @@
+# Control traffic gets a fixed share of a server's link
+
+**Decision.** A server gives its control messages a fixed share of its uplink, and each peer's interval stretches with the crowd, as in RTCP. Answers to queries get 4%, a seed's refusals 2%,
+and replies to idle peers' probes 1%. No answer is shortened or held back. A seed begins only as many chunks as its link carries, and a chunk that is arriving from it counts as "busy". This stands.
+
+**Problem.** Forty chatters opened a new model at a `host` with an uplink of 1 Mbit/s, and 20 to 35 of them failed with `no reachable holder`, although the seed was alive.
+`test/outside/record/crowd-at-a-slow-seed-fails-its-chats.py` shows it, on kernel links.
+
+## What was on the link
+
+We counted the packets that got through by port and size, and the messages by kind. These are kbit/s of 1,000, in one run each.
+
+| | before, at 30 s | at 60 s | at 90 s | after, from 60 to 150 s |
+|---|--:|--:|--:|--:|
+| the tracker's packets | 432 | 496 | 303 | 39 to 53 |
+| the seed's handshakes | 55 | 35 | 4 | 0 |
+| its refusals, probes and acknowledgements | 110 | 65 | 47 | 99 to 115 |
+| its full packets over QUIC; over TCP | 384; 0 | 96; 304 | 62; 585 | 812 to 841; 0 |
+| slices that any chatter had whole | 2 | 2 | 2 | 4, rising to 16 |
+
+Four things fed each other.
+
+1. **Lookups.** A starved slice was looked up every 8 s at most, and each chat had about 14. With `FindNeighbours` every 3 s, that made 50 answers a second of 900 bytes, and repeats of those that were lost.
+2. **A chunk in flight for every chat.** The upload clock ran at the governor's rate, of which weights got a third. The surplus piled up until each chat had a chunk begun, and each took over a minute.
+3. **That looked like a dead seed.** A seed refuses no request that it has begun to answer, so those chats heard no "busy". After 20 s they took UDP to be throttled, dialled again over TCP, and lost the part that had come.
+4. **The governor's floor** of 1 Mbit/s was more than the link carries, so it could not drain the queue.
+
+## Options for the tracker
+
+| option | why not |
+|---|---|
+| Clients repeat fewer lookups | It lowers a constant. First lookups alone are 400 × 900 bytes for each slice of 512 kB that leaves the seed, so the share still grows with the crowd. An earlier trial of it left one failure, but only 78 slices. |
+| The tracker holds answers back in a token bucket | A peer takes 2 s of silence for a dead tracker, repeats its request, and turns to the seed as a stand-in, on the same link. |
+| The tracker shortens its lists | A list without the one holder sends the asker to the seed. And each query still costs a packet, so nothing bounds the total. |
+| **The answer names a pause** | Chosen. It is a closed loop with no queue, and the lookups that wait go out as one query, in which each peer is encoded once. |
+
+The first three were rejected by reasoning, and not built. The pause is the smaller of two debts: that of all answers at the whole rate, and that of the asker's network at an equal share.
+With only the first, one network that ignores its pauses would silence all others.
+
+**A pause must not fail a chat.** The seed may die during one, or lack a replaced version. We first thought of capping pauses at 20 s, but that brings back a share that grows with the crowd: 5% at this ratio.
+So pauses may last five minutes, and a fetch that hears from nobody for 20 s overrides them. While the seed says "busy", none does.
+
+## Results
+
+| on kernel links, 150 s | chats failed | slices that all have | the tracker tried to send |
+|---|--:|--:|--:|
+| 40 chatters on 1 Mbit/s, before | 27 | 60 | 165% of the link |
+| after | 0 | 263 | 4% |
+| after, with the tracker on another machine | 0 | 285 | |
+| 100 chatters on 2.5 Mbit/s, after | 0 | 1,667 | 5% |
+
+Four cores carry 100 real chatters, so 400 ran on virtual packets. There each node has a link of its own. For this trial we charged the tracker's packets to the seed's queue, and gave them its delay.
+The model and the arrivals are as in the script, and chatters have 100/10 Mbit/s.
+
+| 400 chatters on 10 Mbit/s | failed | weights, while they arrive | afterwards | the tracker's share, afterwards |
+|---|--:|--:|--:|--:|
+| after | 0 | 69 to 78% | 85 to 88% | 5% |
+
+All of those chats had ended after 81 s. An arrival costs about 18 kB once, for handshakes, the catalogue and the manifest, which is a seventh of the link at ten arrivals a second.
+
+## What still grows with the crowd
+
+A heartbeat's answer every 10 s and one "busy" every 15 s come to about 25 bytes a second for each waiting peer. That is a tenth of 10 Mbit/s at 5,000 chatters. Introductions through NAT are not paced either; each peer rations its own dials.
+A node's own 80 probes a second take 5% of 1 Mbit/s, which is why weights get only about 80% there.
+
+A tracker with a link to itself asks for no pause. It does not know its link's rate, and has no weights to crowd out; its peers stop asking when an answer is 2 s late.
