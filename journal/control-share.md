@@ -54,9 +54,10 @@ The model and the arrivals are as in the script, and chatters have 100/10 Mbit/s
 
 | 400 chatters on 10 Mbit/s | failed | weights, while they arrive | afterwards | the tracker's share, afterwards |
 |---|--:|--:|--:|--:|
+| before, stopped at 120 s | 2, and none had ended | 57 to 75% | 14 to 15% from 90 s | 58 to 83% from 90 s |
 | after | 0 | 69 to 78% | 85 to 88% | 5% |
 
-All of those chats had ended after 81 s. An arrival costs about 18 kB once, for handshakes, the catalogue and the manifest, which is a seventh of the link at ten arrivals a second.
+So the collapse does not need a link as slow as the governor's floor. With the fix, every chat had ended after about 80 s. An arrival costs about 18 kB once, for handshakes, the catalogue and the manifest, which is a seventh of the link at ten arrivals a second.
 
 ## What still grows with the crowd
 
