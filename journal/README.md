@@ -79,6 +79,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [demand-patches](demand-patches.md): At the peak of a release, trackers send only what has changed in the demand.
 - [idle-tracker](idle-tracker.md): How a tracker with many slices rests.
 - [abandoned-queries](abandoned-queries.md): What an overloaded tracker wastes.
+- [control-share](control-share.md): Control traffic gets a fixed share of a server's link.
 
 ## Web servers
 
@@ -175,6 +176,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [a-request-fails-alone](a-request-fails-alone.md): How a slow request is kept from the others.
 - [waiting-for-slices](waiting-for-slices.md): How a chat waits for slices, beside other chats.
 - [dense-models-and-embeddings](dense-models-and-embeddings.md): Dense models, embeddings and reranking.
+- [learning-a-templates-markup](learning-a-templates-markup.md): Learning a template's markup by rendering it.
 
 ## Measuring
 
