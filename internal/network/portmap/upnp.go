@@ -6,9 +6,11 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/netip"
 	"time"
 
+	"github.com/huin/goupnp"
 	igd "github.com/huin/goupnp/dcps/internetgateway2"
 	"github.com/huin/goupnp/soap"
 )
@@ -33,7 +35,15 @@ type upnpRouter interface {
 	GetExternalIPAddressCtx(ctx context.Context) (string, error)
 	// LocalAddr returns this machine's address on the router's LAN.
 	LocalAddr() net.IP
+	GetServiceClient() *goupnp.ServiceClient
 }
+
+// routerTransport carries the requests to a router. Go's default would send them to any proxy that the environment names, which
+// cannot reach the router, and should learn nothing of the home.
+func routerTransport() http.RoundTripper { return &http.Transport{DisableKeepAlives: true} }
+
+// The library fetches a router's description with this client, and has no other way to be given one.
+func init() { goupnp.HTTPClientDefault = &http.Client{Transport: routerTransport()} } //nolint:gochecknoinits // See above.
 
 // discoverUPnP searches the LAN for a router with any of the UPnP port-forwarding services, the commonest first.
 func discoverUPnP(ctx context.Context) (upnpRouter, error) {
@@ -89,6 +99,7 @@ func searchBy[R upnpRouter](discover func(context.Context) ([]R, []error, error)
 		// Errors are ignored, since a device that answers badly is of no use.
 		routers, _, _ := discover(ctx)
 		for _, router := range routers {
+			router.GetServiceClient().SOAPClient.HTTPClient.Transport = routerTransport()
 			found = append(found, router)
 		}
 		return found
