@@ -5,56 +5,76 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 )
-
-// crawlBytes is how much an answer must bring in each Config.Silence of waiting, or its remainder is asked for again.
-const crawlBytes = 32 << 10
 
 // body reads a response's bytes. Its timeout runs only during a read, so
 // that a slow caller is never blamed on the server.
 type body struct {
-	ctx      context.Context
-	file     *File
-	from     io.ReadCloser
-	left     int64
-	watchdog *time.Timer
-	// waited is how long reads have waited for recentBytes, which starts again from zero at crawlBytes.
-	waited      time.Duration
-	recentBytes int
-	// end cancels the request, and frees its slot.
-	end func()
+	ctx  context.Context
+	file *File
+	from io.ReadCloser
+	left int64
+	// cancel ends the request, and release frees its slot.
+	cancel    context.CancelCauseFunc
+	release   func()
+	allowance allowance
+	// peer is the address and port at the other end of the request's latest connection, or nil if it has had none.
+	peer atomic.Pointer[string]
+}
+
+// watch cancels the request unless the function that it returns is called within a time.
+func (b *body) watch(limit time.Duration) (stop func() bool) {
+	cause := errLagging
+	if limit >= b.allowance.silence {
+		cause = errSilent
+	}
+	return time.AfterFunc(limit, func() { b.cancel(cause) }).Stop
 }
 
 // failed forgets the redirect that led to a failed request, unless the failure says nothing against it.
 func (b *body) failed(err error) {
-	if !errors.Is(err, context.Canceled) && !errors.Is(err, errCrowded) {
+	isLagging := errors.Is(err, errLagging)
+	if !errors.Is(err, context.Canceled) && !errors.Is(err, errCrowded) && !isLagging {
 		b.file.ForgetRedirect()
 	}
 	// Whatever silenced this connection, such as a change of address, has probably silenced the idle ones too.
-	if errors.Is(err, errSilent) || errors.Is(err, context.DeadlineExceeded) {
-		cmp.Or(b.file.client.parent, b.file.client).Close()
+	if errors.Is(err, errSilent) || errors.Is(err, context.DeadlineExceeded) || (isLagging && b.allowance.hurries > 0) {
+		client := cmp.Or(b.file.client.parent, b.file.client)
+		if peer := b.peer.Load(); peer != nil {
+			client.detour.noteSilent(*peer)
+		}
+		client.Close()
 	}
 }
 
+// Read returns errLagging if the rest of the range should be asked for on another connection.
 func (b *body) Read(p []byte) (int, error) {
-	// A crawling answer ends early, like one that has only the start of its range. The rest then comes over another connection.
-	if b.left == 0 || b.waited > b.file.client.cfg.Silence {
+	if b.left == 0 {
 		return 0, io.EOF
 	}
 	if err := b.file.client.cfg.Halted(); err != nil {
 		return 0, err
 	}
-	b.watchdog.Reset(b.file.client.cfg.Silence)
-	defer b.watchdog.Stop()
+	limit := b.allowance.left()
+	if !b.allowance.mayHurry() {
+		limit = b.allowance.silence // So a silence fails the request, and is not taken for a crawl.
+	}
+	defer b.watch(limit)()
 	began := time.Now()
 	n, err := b.from.Read(p[:min(int64(len(p)), b.left)])
-	b.notePace(n, time.Since(began))
+	b.allowance.read(n, time.Since(began))
 	b.left -= int64(n)
 	b.file.client.overhead.receivedBytes.Add(-int64(n))
 	switch {
-	case err == nil || b.left == 0:
+	case b.left == 0:
+		b.allowance.pace.hasRecord.Store(true)
 		return n, nil
+	case err == nil && b.allowance.left() > 0:
+		return n, nil
+	case err == nil:
+		err = errLagging
 	case errors.Is(err, io.EOF):
 		err = io.ErrUnexpectedEOF
 	default:
@@ -64,16 +84,8 @@ func (b *body) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (b *body) notePace(bytes int, waited time.Duration) {
-	b.waited += waited
-	b.recentBytes += bytes
-	if b.recentBytes >= crawlBytes {
-		b.waited = 0
-		b.recentBytes = 0
-	}
-}
-
 func (b *body) Close() error {
-	defer b.end()
+	defer b.release()
+	defer b.cancel(nil)
 	return b.from.Close()
 }

@@ -50,6 +50,8 @@ type Config struct {
 	Verifies bool
 	// Waiting, if set, is called when a server has asked for no requests for more than a few seconds.
 	Waiting func(time.Duration)
+	// Retrying, if set, is told why a Reader has failed for a while, and goes on trying.
+	Retrying func(error)
 	// Allow, if set, is called before a Reader asks for some bytes. It may wait, and returns how many of them may be asked for now.
 	Allow func(ctx context.Context, bytes int) (int, error)
 	// Received, if set, is told of each piece that a Reader has read. It may hold the Reader up, or end it with an error.
@@ -69,6 +71,7 @@ type Client struct {
 	cfg        Config
 	transports []*http.Transport
 	overhead   *overhead
+	detour     detour
 	// parent is the Client whose Stranger this is, or nil.
 	parent *Client
 
@@ -88,6 +91,7 @@ func NewClient(cfg Config) *Client {
 		cfg.Halted = func() error { return nil }
 	}
 	c := &Client{cfg: cfg, overhead: new(overhead), files: map[string]*File{}, servers: map[string]*slots{}}
+	c.detour.silentAt = make(map[string]time.Time)
 	c.online, c.disconnect = context.WithCancel(context.Background())
 	var transport http.RoundTripper
 	if cfg.Permit == nil {

@@ -30,7 +30,7 @@ func (c *Client) dialWith(dialer *net.Dialer) func(ctx context.Context, network,
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(online, cancel)()
-		conn, err := dialer.DialContext(ctx, network, address)
+		conn, err := c.detour.dial(ctx, dialer, network, address)
 		if err != nil {
 			return nil, err
 		}

@@ -36,6 +36,7 @@ var (
 	errNoTLS        = fmt.Errorf("%w: the https address redirects to plain http, on which anybody could change what is sent", ErrRefused)
 	errRedirectLoop = fmt.Errorf("%w: the address redirects more than %d times", ErrRefused, maxRedirects)
 	errSilent       = errors.New("the web server has stopped sending, or has not answered at all")
+	errLagging      = errors.New("the connection to the web server is far slower than usual")
 )
 
 // File is a file on a web server. It is safe for concurrent use.
@@ -152,75 +153,25 @@ type Route struct {
 
 type routeKey struct{}
 
-// watch returns a context whose HTTP requests record their server and start time in r.
-func (r *Route) watch(ctx context.Context) context.Context {
-	return httptrace.WithClientTrace(context.WithValue(ctx, routeKey{}, r), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		// If the address does not parse, Server stays zero.
-		addr, _ := netip.ParseAddrPort(info.Conn.RemoteAddr().String())
-		*r = Route{Server: addr.Addr().Unmap(), SentAt: time.Now()}
-	}})
+// watch returns a context whose HTTP requests record their server and start time in r. They record the other end of their
+// connection in peer, even if TLS then never begins.
+func (r *Route) watch(ctx context.Context, peer *atomic.Pointer[string]) context.Context {
+	return httptrace.WithClientTrace(context.WithValue(ctx, routeKey{}, r), &httptrace.ClientTrace{
+		ConnectDone: func(_, address string, err error) {
+			if err == nil {
+				peer.Store(&address)
+			}
+		},
+		GotConn: func(info httptrace.GotConnInfo) {
+			address := info.Conn.RemoteAddr().String()
+			peer.Store(&address)
+			addr, _ := netip.ParseAddrPort(address) // If the address does not parse, Server stays zero.
+			*r = Route{Server: addr.Addr().Unmap(), SentAt: time.Now()}
+		},
+	})
 }
 
-// Get requests length bytes of the file, starting at offset. It first waits out any backoff that the server has asked
-// for. If the server sends only the start of the range, as HTTP allows, reading the Range asks for the rest.
-func (f *File) Get(ctx context.Context, offset, length int64) (*Range, error) {
-	first, err := f.getStart(ctx, offset, length)
-	if err != nil {
-		return nil, err
-	}
-	whole := *first
-	whole.ReadCloser = &answers{ctx: ctx, file: f, current: first, offset: offset, left: length}
-	return &whole, nil
-}
-
-// answers reads a range from as many answers as it takes.
-type answers struct {
-	ctx          context.Context
-	file         *File
-	current      *Range
-	offset, left int64
-}
-
-func (a *answers) Read(p []byte) (int, error) {
-	n, err := a.current.Read(p)
-	a.offset += int64(n)
-	a.left -= int64(n)
-	if !errors.Is(err, io.EOF) || a.left == 0 {
-		return n, err
-	}
-	a.current.Close()
-	next, err := a.file.getStart(a.ctx, a.offset, a.left)
-	// What has come of the range would be lost with it, so a server that only limits its rate is asked again.
-	for errors.Is(err, ErrBusy) && a.ctx.Err() == nil && a.file.BusyBriefly() {
-		next, err = a.file.getStart(a.ctx, a.offset, a.left)
-	}
-	if err != nil {
-		return n, err
-	}
-	if next.FileBytes != a.current.FileBytes || next.Version != a.current.Version {
-		next.Close()
-		return n, ErrChanged
-	}
-	a.current = next
-	return n, nil
-}
-
-func (a *answers) Close() error { return a.current.Close() }
-
-// getStart returns an answer that has a range, or the start of it.
-func (f *File) getStart(ctx context.Context, offset, length int64) (*Range, error) {
-	for {
-		r, err := f.getOnce(ctx, offset, length)
-		if err == nil {
-			return r, nil
-		}
-		if !errors.Is(err, errCrowded) {
-			return nil, fmt.Errorf("%s: %w", f.address.Host, err)
-		}
-	}
-}
-
-func (f *File) getOnce(ctx context.Context, offset, length int64) (_ *Range, err error) {
+func (f *File) getOnce(ctx context.Context, offset, length int64, hurries int) (_ *Range, err error) {
 	if err := f.awaitBackoff(ctx); err != nil {
 		return nil, err
 	}
@@ -229,9 +180,16 @@ func (f *File) getOnce(ctx context.Context, offset, length int64) (_ *Range, err
 		return nil, err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	b := &body{ctx: ctx, file: f, from: http.NoBody, end: func() { cancel(nil); release() }}
-	b.watchdog = time.AfterFunc(f.client.cfg.Silence, func() { cancel(errSilent) })
-	defer b.watchdog.Stop()
+	b := &body{ctx: ctx, file: f, from: http.NoBody, cancel: cancel, release: release}
+	b.allowance = newAllowance(&f.slots.pace, f.client.cfg.Silence, hurries)
+	// A request that must follow redirects, or find a mirror that works, has no usual time.
+	limit := f.client.cfg.Silence
+	isDirect := f.lastLocation() != nil
+	if isDirect {
+		limit = b.allowance.left()
+	}
+	defer b.watch(limit)()
+	began := time.Now()
 	defer func() {
 		if err != nil {
 			b.failed(err)
@@ -240,7 +198,7 @@ func (f *File) getOnce(ctx context.Context, offset, length int64) (_ *Range, err
 	}()
 
 	var route Route
-	resp, err := f.request(route.watch(ctx), fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)) //nolint:bodyclose // b closes it
+	resp, err := f.request(route.watch(ctx, &b.peer), fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)) //nolint:bodyclose // b closes it
 	if err != nil {
 		return nil, err
 	}
@@ -263,6 +221,9 @@ func (f *File) getOnce(ctx context.Context, offset, length int64) (_ *Range, err
 	}
 	b.left = last + 1 - first
 	f.slots.answered()
+	if isDirect {
+		f.slots.pace.answeredAfter(time.Since(began))
+	}
 	return r, nil
 }
 

@@ -6,14 +6,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 )
 
-// readTries is how many times a Reader tries one read. It waits minWait and then
-// twice as long each time, about two minutes in all.
+// readTries is how many times a server is tried that says it is busy, or has not been read from yet. The wait is minWait at
+// first and then twice as long each time, about two minutes in all.
 const readTries = 9
+
+// outageTries is how many failures in a row mean an outage. The wait then stops growing, so that little time is lost at its end.
+const outageTries = 5
+
+// maxOutage is how long a Reader goes on trying a server that it has read from. Hours of reading may depend on it.
+const maxOutage = time.Hour
 
 // firstTries is how many times a server is tried that has neither worked yet nor said that it is busy. The address may be
 // wrong, and nothing is lost yet by giving up.
@@ -35,6 +43,8 @@ type Reader struct {
 	bytes        int64
 	version      Version
 	statedSHA256 *[sha256.Size]byte
+	// announced means that Config.Retrying has been told of the present outage.
+	announced atomic.Bool
 }
 
 // Open returns a Reader of the file that is now at an address, wherever that led before. It works until ctx ends.
@@ -97,6 +107,14 @@ func (r *Reader) rest(failures int) error {
 // Name returns the file's address.
 func (r *Reader) Name() string { return r.file.address.String() }
 
+// StrongVersion returns a text that changes whenever the file does, or "" if its server promises no such thing.
+func (r *Reader) StrongVersion() string {
+	if !r.version.strong() {
+		return ""
+	}
+	return r.version.etag
+}
+
 // Size returns the file's length.
 func (r *Reader) Size() int64 { return r.bytes }
 
@@ -121,20 +139,32 @@ func (r *Reader) CheckUnchanged() (conclusive bool, err error) {
 // ReadAt implements io.ReaderAt with one request, if all goes well. After a failure it asks only for the rest.
 func (r *Reader) ReadAt(p []byte, offset int64) (n int, err error) {
 	want := int(max(min(int64(len(p)), r.bytes-offset), 0))
+	var failingSince time.Time
 	for failures := 0; n < want; {
 		got, err := r.readOnce(p[n:want], offset+int64(n))
 		n += got
 		if got > 0 {
 			failures = 0
+			r.announced.Store(false)
 		}
 		if err == nil {
 			continue
 		}
-		failures++
-		if failures == readTries || isPermanent(err) {
+		if failures++; failures == 1 {
+			failingSince = time.Now()
+		}
+		staysBusy := failures >= readTries && errors.Is(err, ErrBusy)
+		if staysBusy || time.Since(failingSince) > maxOutage || isPermanent(err) || r.ctx.Err() != nil {
 			return n, err
 		}
-		if err := r.rest(failures); err != nil {
+		rests := failures
+		if !errors.Is(err, ErrBusy) && failures > outageTries {
+			rests = outageTries
+			if retrying := r.file.client.cfg.Retrying; retrying != nil && !r.announced.Swap(true) {
+				retrying(err)
+			}
+		}
+		if err := r.rest(rests); err != nil {
 			return n, err
 		}
 	}

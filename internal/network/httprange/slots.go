@@ -29,6 +29,7 @@ const (
 // them. Requests get their turns in order. It is safe for concurrent use.
 type slots struct {
 	free *semaphore.Weighted
+	pace pace
 
 	mu    sync.Mutex
 	limit int
