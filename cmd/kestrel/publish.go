@@ -157,6 +157,10 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 			status.Clear()
 			env.note("The web server is busy or limits this machine's requests, so Kestrel waits %v for it.", wait.Round(time.Second))
 		},
+		Retrying: func(err error) {
+			status.Clear()
+			env.note("The web server cannot be read (%v). Kestrel goes on trying for an hour. If you stop it, the same command goes on from here.", err)
+		},
 		Rereading: func() {
 			status.Clear()
 			env.note("Kestrel cannot check this download against a hash from the web server, so it reads the model a second time to compare.")

@@ -30,7 +30,7 @@ func refuseFar(ip netip.Addr) error {
 func publishingClient(opts publish.Options) *httprange.Client {
 	cfg := httprange.Config{
 		Hub: httprange.HubFromEnvironment(), KeepTLS: true, PermitPlain: refuseFar,
-		Waiting: opts.Waiting, Allow: opts.Allow, Received: opts.Received,
+		Waiting: opts.Waiting, Retrying: opts.Retrying, Allow: opts.Allow, Received: opts.Received,
 	}
 	if opts.TrustHTTP {
 		cfg.PermitPlain = nil

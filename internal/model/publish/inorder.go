@@ -5,7 +5,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding"
+	"errors"
 	"fmt"
+	"hash"
 	"slices"
 	"sync"
 
@@ -57,6 +60,17 @@ func newWebFile(source gguf.Source) *webFile {
 	return f
 }
 
+// version returns a text that changes whenever the file does, or "" if its server promises no such thing.
+func (f *webFile) version() string {
+	if f.sha256 != nil {
+		return fmt.Sprintf("%x", *f.sha256)
+	}
+	if tagged, ok := f.Source.(interface{ StrongVersion() string }); ok && tagged.StrongVersion() != "" {
+		return f.Name() + " " + tagged.StrongVersion()
+	}
+	return ""
+}
+
 func (f *webFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.Source.ReadAt(p, offset)
 	if !f.parsed {
@@ -65,8 +79,11 @@ func (f *webFile) ReadAt(p []byte, offset int64) (int, error) {
 	return n, err
 }
 
-// readVerified gives take each block of the file in order, and then returns an error unless they have the stated hash.
-func (f *webFile) readVerified(ctx context.Context, blockBytes int64, take func(block)) error {
+var errWrongHash = errors.New("the bytes that came do not have the SHA-256 that the server states, so the file has changed or was damaged on the way; try again")
+
+// readVerified adds each block of the file to sum, in order from an offset on, and gives it to take. It returns errWrongHash unless sum
+// is then the stated hash.
+func (f *webFile) readVerified(ctx context.Context, offset int64, sum hash.Hash, blockBytes int64, take func(block)) error {
 	type request struct {
 		block
 		done chan error
@@ -74,9 +91,7 @@ func (f *webFile) readVerified(ctx context.Context, blockBytes int64, take func(
 	var reading sync.WaitGroup
 	defer reading.Wait()
 	var queue []request
-	sum := sha256.New()
-	sameHeader := true
-	for next := int64(0); next < f.Size() || len(queue) > 0; queue = queue[1:] {
+	for next := offset; next < f.Size() || len(queue) > 0; queue = queue[1:] {
 		for ; next < f.Size() && len(queue) < blocksAhead; next += blockBytes {
 			r := request{block{next, make([]byte, min(blockBytes, f.Size()-next))}, make(chan error, 1)}
 			queue = append(queue, r)
@@ -89,22 +104,24 @@ func (f *webFile) readVerified(ctx context.Context, blockBytes int64, take func(
 			return err
 		}
 		for _, parsed := range f.header {
-			sameHeader = sameHeader && bytes.Equal(overlap(parsed, queue[0].block))
+			if !bytes.Equal(overlap(parsed, queue[0].block)) {
+				return fmt.Errorf("%s: %w", f.Name(), errWrongHash)
+			}
 		}
 		sum.Write(queue[0].data)
 		take(queue[0].block)
 	}
-	if !sameHeader || !bytes.Equal(sum.Sum(nil), f.sha256[:]) {
-		return fmt.Errorf("%s: the bytes that came do not have the SHA-256 that the server states, so the file has changed or was damaged on the way; try again", f.Name())
+	if !bytes.Equal(sum.Sum(nil), f.sha256[:]) {
+		return fmt.Errorf("%s: %w", f.Name(), errWrongHash)
 	}
 	return nil
 }
 
 // A plannedChunk is a chunk that is to be hashed once all of its pieces have come.
 type plannedChunk struct {
-	bytes, missingBytes int
-	data                []byte
-	hash                manifest.Hash
+	Bytes, MissingBytes int
+	Data                []byte
+	Hash                manifest.Hash
 }
 
 // A piece is the part of a chunk that lies at one place in a file.
@@ -132,9 +149,9 @@ func planReading(layout *manifest.Layout, files int) readingPlan {
 			for e.Length > 0 {
 				p := piece{offset: e.Offset, inChunk: inSlice % chunkBytes, chunk: &plan.chunks[i][inSlice/chunkBytes]}
 				p.bytes = int(min(e.Length, int64(chunkBytes-p.inChunk)))
-				p.chunk.bytes += p.bytes
+				p.chunk.Bytes += p.bytes
 				if e.File != manifest.Zeros {
-					p.chunk.missingBytes += p.bytes
+					p.chunk.MissingBytes += p.bytes
 					plan.pieces[e.File] = append(plan.pieces[e.File], p)
 				}
 				inSlice += p.bytes
@@ -155,46 +172,84 @@ func (plan readingPlan) fitsInMemory() bool {
 	unfinishedBytes := 0
 	for _, p := range slices.Concat(plan.pieces...) {
 		if arrived[p.chunk] == 0 {
-			unfinishedBytes += p.chunk.bytes
+			unfinishedBytes += p.chunk.Bytes
 		}
 		if unfinishedBytes > maxUnfinishedBytes {
 			return false
 		}
 		arrived[p.chunk] += p.bytes
-		if arrived[p.chunk] == p.chunk.missingBytes {
-			unfinishedBytes -= p.chunk.bytes
+		if arrived[p.chunk] == p.chunk.MissingBytes {
+			unfinishedBytes -= p.chunk.Bytes
 			delete(arrived, p.chunk)
 		}
 	}
 	return true
 }
 
-// hashSlices reads the files once, and returns the slices' hashes if every file has its stated hash. The function progress may be nil.
-func (plan readingPlan) hashSlices(ctx context.Context, files []*webFile, blockBytes int64, progress func(done, total int64)) ([]manifest.Hash, error) {
-	var doneBytes, totalBytes int64
-	for _, f := range files {
-		totalBytes += f.Size()
+// inOrderProgress is how far a reading in order has come.
+type inOrderProgress struct {
+	// File and Offset say which byte is next, and SHA256 is the state of that file's hash before it.
+	File   int
+	Offset int64
+	SHA256 []byte
+	Chunks [][]plannedChunk
+}
+
+// read fills the plan's chunks, beginning where saved has left off.
+func (plan readingPlan) read(ctx context.Context, files []*webFile, blockBytes int64, saved *checkpoint, progress func(done, total int64)) error {
+	var at inOrderProgress
+	sum := sha256.New()
+	if saved.load(&at) && sum.(encoding.BinaryUnmarshaler).UnmarshalBinary(at.SHA256) == nil {
+		for i, chunks := range at.Chunks {
+			copy(plan.chunks[i], chunks)
+		}
+		pieces := plan.pieces[at.File]
+		plan.pieces[at.File] = slices.DeleteFunc(pieces, func(p piece) bool { return p.offset+int64(p.bytes) <= at.Offset })
+	} else {
+		at = inOrderProgress{}
 	}
+	at.Chunks = plan.chunks
+	starts := []int64{0}
 	for i, f := range files {
-		err := f.readVerified(ctx, blockBytes, func(b block) {
+		starts = append(starts, starts[i]+f.Size())
+	}
+	for i, offset := at.File, at.Offset; i < len(files); i, offset = i+1, 0 {
+		err := files[i].readVerified(ctx, offset, sum, blockBytes, func(b block) {
 			plan.pieces[i] = fill(plan.pieces[i], b)
-			doneBytes += int64(len(b.data))
+			at.File = i
+			at.Offset = b.offset + int64(len(b.data))
+			at.SHA256, _ = sum.(encoding.BinaryMarshaler).MarshalBinary() // SHA-256's state can always be saved.
+			saved.saveIfDue(at)
 			if progress != nil {
-				progress(doneBytes, totalBytes)
+				progress(starts[i]+at.Offset, starts[len(files)])
 			}
 		})
-		if err != nil {
-			return nil, err
+		if errors.Is(err, errWrongHash) {
+			saved.discard()
+			return err
+		} else if err != nil {
+			saved.save(at)
+			return err
 		}
+		sum.Reset()
+	}
+	saved.save(at)
+	return nil
+}
+
+// hashSlices reads the files once, and returns the slices' hashes if every file has its stated hash. The function progress may be nil.
+func (plan readingPlan) hashSlices(ctx context.Context, files []*webFile, blockBytes int64, saved *checkpoint, progress func(done, total int64)) ([]manifest.Hash, error) {
+	if err := plan.read(ctx, files, blockBytes, saved, progress); err != nil {
+		return nil, err
 	}
 	hashes := make([]manifest.Hash, len(plan.chunks))
 	for i, chunks := range plan.chunks {
 		var sums []byte
 		for _, c := range chunks {
-			if onlyPadding := c.hash == (manifest.Hash{}); onlyPadding {
-				c.hash = manifest.Sum(make([]byte, c.bytes))
+			if onlyPadding := c.Hash == (manifest.Hash{}); onlyPadding {
+				c.Hash = manifest.Sum(make([]byte, c.Bytes))
 			}
-			sums = append(sums, c.hash[:]...)
+			sums = append(sums, c.Hash[:]...)
 		}
 		hashes[i] = manifest.Sum(sums)
 	}
@@ -210,16 +265,16 @@ func fill(pieces []piece, b block) []piece {
 			break
 		}
 		c := p.chunk
-		if c.missingBytes == 0 {
+		if c.MissingBytes == 0 {
 			continue
 		}
-		if c.data == nil {
-			c.data = make([]byte, c.bytes)
+		if c.Data == nil {
+			c.Data = make([]byte, c.Bytes)
 		}
-		c.missingBytes -= copy(overlap(block{p.offset, c.data[p.inChunk:][:p.bytes]}, b))
-		if c.missingBytes == 0 {
-			c.hash = manifest.Sum(c.data)
-			c.data = nil
+		c.MissingBytes -= copy(overlap(block{p.offset, c.Data[p.inChunk:][:p.bytes]}, b))
+		if c.MissingBytes == 0 {
+			c.Hash = manifest.Sum(c.Data)
+			c.Data = nil
 		}
 	}
 	for len(pieces) > 0 && pieces[0].offset+int64(pieces[0].bytes) <= end {

@@ -90,9 +90,9 @@ func TestReadingInOrderGivesTheUsualHashes(t *testing.T) {
 	defer model.Close()
 	for _, cut := range []manifest.Options{{}, {ChunkBytes: 500}, {ChunkBytes: 4096, FirstLayout: true}} {
 		layout := must(manifest.LayOut(model, cut))
-		want := must(hashSlices(t.Context(), model, layout, reading{1, webReadBytes}, nil, nil))
+		want := must(hashSlices(t.Context(), model, layout, reading{workers: 1, bytesAtOnce: webReadBytes}, nil, nil))
 		for _, blockBytes := range []int64{3001, webReadBytes} {
-			if got := must(planReading(layout, 1).hashSlices(t.Context(), files, blockBytes, nil)); !slices.Equal(got, want) {
+			if got := must(planReading(layout, 1).hashSlices(t.Context(), files, blockBytes, new(checkpoint), nil)); !slices.Equal(got, want) {
 				t.Errorf("cut as %+v, and read in blocks of %d, the hashes differ", cut, blockBytes)
 			}
 		}

@@ -48,6 +48,8 @@ type Options struct {
 	Rereading func()
 	// Waiting, if set, is called when a web server has asked for no requests for a while.
 	Waiting func(time.Duration)
+	// Retrying, if set, is told why a web server cannot be read for now. The reading goes on once it can.
+	Retrying func(error)
 	// Allow, if set, waits until some of the wanted bytes may be asked of a web server, and returns how many.
 	Allow func(ctx context.Context, wanted int) (int, error)
 	// Received, if set, is told of the bytes that come from a web server, and may hold the reading up.
@@ -201,7 +203,7 @@ func (f *Folder) hash(ctx context.Context, s *slicedModel, opts Options, cut man
 		return err
 	}
 	s.manifest, err = makeManifest(s.files, opts.Name, cut, func(layout *manifest.Layout) ([]manifest.Hash, error) {
-		return hashSlices(ctx, s.files, layout, reading{min(runtime.GOMAXPROCS(0), maxWorkers), manifest.DefaultChunkBytes}, s.chunks, opts.Progress)
+		return hashSlices(ctx, s.files, layout, reading{workers: min(runtime.GOMAXPROCS(0), maxWorkers), bytesAtOnce: manifest.DefaultChunkBytes}, s.chunks, opts.Progress)
 	})
 	return err
 }
@@ -267,7 +269,11 @@ func (f *Folder) firstLayoutVersions(m *manifest.Manifest, layout *manifest.Layo
 }
 
 // reading says how many goroutines read a model's files, and how many bytes each reads at once.
-type reading struct{ workers, bytesAtOnce int }
+type reading struct {
+	workers, bytesAtOnce int
+	// saved keeps the hashes of the slices that have been read.
+	saved checkpoint
+}
 
 // makeManifest cuts a model into slices, has them hashed, and returns its manifest.
 func makeManifest(model gguf.Model, name string, cut manifest.Options, hash func(*manifest.Layout) ([]manifest.Hash, error)) (*manifest.Manifest, error) {
@@ -298,7 +304,7 @@ func defaultName(firstFile string, parts int) string {
 // saving them again changes nothing for a seed that is using them.
 func (f *Folder) saveHashes(s *slicedModel) error {
 	// Let everyone read the file, because the seed may run as another user than the operator.
-	if err := s.chunks.Chmod(0o644); err != nil {
+	if err := durable.Chmod(s.chunks, 0o644); err != nil {
 		return err
 	}
 	if err := durable.Commit(s.chunks, f.modelPath(s.manifest.Hash(), chunksSuffix)); err != nil {
@@ -333,6 +339,8 @@ func hashSlices(ctx context.Context, model gguf.Model, layout *manifest.Layout, 
 		mu        sync.Mutex
 		doneBytes int64
 	)
+	how.saved.load(&hashes)
+	defer how.saved.save(hashes)
 	group, ctx := errgroup.WithContext(ctx)
 	for range how.workers {
 		group.Go(func() error {
@@ -342,22 +350,25 @@ func hashSlices(ctx context.Context, model gguf.Model, layout *manifest.Layout, 
 				if i >= layout.Len() {
 					return nil
 				}
-				sums, err := hashChunks(model, layout, i, buf)
-				if err != nil {
-					return err
-				}
-				hashes[i] = manifest.Sum(sums)
-				if out != nil {
-					if _, err := out.WriteAt(sums, offsets[i]); err != nil {
+				hash := hashes[i]
+				if hash == (manifest.Hash{}) {
+					sums, err := hashChunks(model, layout, i, buf)
+					if err == nil && out != nil {
+						_, err = out.WriteAt(sums, offsets[i])
+					}
+					if err != nil {
 						return err
 					}
+					hash = manifest.Sum(sums)
 				}
+				mu.Lock()
+				hashes[i] = hash
+				how.saved.saveIfDue(hashes)
+				doneBytes += int64(layout.SliceBytes(i))
 				if progress != nil {
-					mu.Lock()
-					doneBytes += int64(layout.SliceBytes(i))
 					progress(doneBytes, layout.Bytes())
-					mu.Unlock()
 				}
+				mu.Unlock()
 			}
 			return ctx.Err()
 		})

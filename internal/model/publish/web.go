@@ -32,6 +32,7 @@ func (f *Folder) AddURL(m *manifest.Manifest, address string) error {
 //
 // An answer may be damaged on the way, and a file that is replaced meanwhile would yield a mixture of two models. So the files
 // must have the hashes that their server states. If it states none, the model is read twice, and signed only if both readings agree.
+// A reading that is broken off goes on from there in the next call.
 func (f *Folder) PublishURL(ctx context.Context, address string, open func(address string) (gguf.Source, error), opts Options) (catalog.Model, error) {
 	u, err := url.Parse(address)
 	if err != nil {
@@ -40,13 +41,25 @@ func (f *Folder) PublishURL(ctx context.Context, address string, open func(addre
 	if err := cmp.Or(f.checkCanSign(), catalog.CheckURL(u.String())); err != nil {
 		return catalog.Model{}, err
 	}
+	var checkpoints []*checkpoint
+	discardCheckpoints := func() {
+		for _, c := range checkpoints {
+			c.discard()
+		}
+	}
+	read := func(cut manifest.Options) (webModel, error) {
+		return hashWebModel(ctx, u.String(), open, opts, cut, func(files []*webFile, layout *manifest.Layout) *checkpoint {
+			checkpoints = append(checkpoints, f.checkpointFor(len(checkpoints), files, layout))
+			return checkpoints[len(checkpoints)-1]
+		})
+	}
 	cut := manifest.Options{ChunkBytes: opts.ChunkBytes}
-	model, err := hashWebModel(ctx, u.String(), open, opts, cut)
+	model, err := read(cut)
 	if err != nil {
 		return catalog.Model{}, err
 	}
 	if candidates := f.firstLayoutVersions(model.manifest, model.firstLayout); len(candidates) > 0 {
-		old, err := hashWebModel(ctx, u.String(), open, opts, firstCut(opts))
+		old, err := read(firstCut(opts))
 		if err != nil {
 			return catalog.Model{}, err
 		}
@@ -59,11 +72,12 @@ func (f *Folder) PublishURL(ctx context.Context, address string, open func(addre
 		if opts.Rereading != nil {
 			opts.Rereading()
 		}
-		again, err := hashWebModel(ctx, u.String(), open, opts, cut)
+		again, err := read(cut)
 		if err != nil {
 			return catalog.Model{}, err
 		}
 		if again.manifest.Hash() != model.manifest.Hash() {
+			discardCheckpoints()
 			return catalog.Model{}, fmt.Errorf("%s: the file changed on its server between two readings, or was damaged on the way; try again", u)
 		}
 	}
@@ -73,10 +87,14 @@ func (f *Folder) PublishURL(ctx context.Context, address string, open func(addre
 	}
 	entry := catalog.Entry(model.manifest)
 	entry.URL = model.firstFileURL
-	return entry, f.update(func(d *draft) error {
+	err = f.update(func(d *draft) error {
 		d.before = append(d.before, func() error { return f.saveManifest(model.manifest) })
 		return cmp.Or(ctx.Err(), d.publish(entry, model.metadata, profile, opts.Staged))
 	})
+	if err == nil {
+		discardCheckpoints()
+	}
+	return entry, err
 }
 
 // A webModel is the result of reading and hashing a model on a web server once.
@@ -90,7 +108,9 @@ type webModel struct {
 	verified bool
 }
 
-func hashWebModel(ctx context.Context, address string, open func(address string) (gguf.Source, error), opts Options, cut manifest.Options) (webModel, error) {
+func hashWebModel(ctx context.Context, address string, open func(address string) (gguf.Source, error), opts Options, cut manifest.Options,
+	checkpointFor func([]*webFile, *manifest.Layout) *checkpoint,
+) (webModel, error) {
 	model, files, err := openWebModel(address, open)
 	if err != nil {
 		return webModel{}, err
@@ -106,13 +126,14 @@ func hashWebModel(ctx context.Context, address string, open func(address string)
 	opts.Name = cmp.Or(opts.Name, defaultName(path.Base(first.Path), len(model)))
 	result := webModel{metadata: model[0].Metadata, firstFileURL: first.String(), firstLayout: firstLayoutOf(model, opts)}
 	result.manifest, err = makeManifest(model, opts.Name, cut, func(layout *manifest.Layout) ([]manifest.Hash, error) {
+		saved := checkpointFor(files, layout)
 		if !slices.ContainsFunc(files, func(f *webFile) bool { return f.sha256 == nil }) {
 			if plan := planReading(layout, len(files)); plan.fitsInMemory() {
 				result.verified = true
-				return plan.hashSlices(ctx, files, webReadBytes, opts.Progress)
+				return plan.hashSlices(ctx, files, webReadBytes, saved, opts.Progress)
 			}
 		}
-		return hashSlices(ctx, model, layout, reading{maxWorkers, webReadBytes}, nil, opts.Progress)
+		return hashSlices(ctx, model, layout, reading{maxWorkers, webReadBytes, *saved}, nil, opts.Progress)
 	})
 	if err == nil {
 		_, err = model.CheckUnchanged()
