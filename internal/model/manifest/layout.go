@@ -16,7 +16,7 @@ const (
 	MaxSlices     = 1 << 18
 	MaxChunkBytes = 4 << 20
 
-	maxFiles     = 1 << 10
+	maxFiles     = 1 << 14
 	maxFileBytes = 1 << 46
 	maxLayers    = 1 << 10
 	maxTables    = 1 << 4
