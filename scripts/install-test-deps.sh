@@ -11,6 +11,7 @@ need() { "${@:2}" >/dev/null 2>&1 || missing+=("$1"); }
 need gcc command -v gcc # for the race detector
 need libc6-dev ls /usr/include/stdlib.h
 need btrfs-progs command -v mkfs.btrfs
+need bindfs command -v bindfs
 need chromium command -v chromium
 need git command -v git
 need iproute2 command -v ip

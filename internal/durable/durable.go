@@ -26,7 +26,7 @@ func WriteFile(path string, data []byte, perm fs.FileMode) error {
 	}
 	_, err = f.Write(data)
 	if err == nil {
-		err = f.Chmod(perm)
+		err = Chmod(f, perm)
 	}
 	if err != nil {
 		Discard(f)
@@ -88,5 +88,9 @@ func SyncDir(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.Sync(), d.Close())
+	// A drive that cannot sync a folder, such as a network share, changes names at once or with their files.
+	if err = d.Sync(); isLacking(err) {
+		err = nil
+	}
+	return errors.Join(err, d.Close())
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -55,6 +56,9 @@ func Lock(dir string) (io.Closer, error) {
 		locked, err = lock.TryLock()
 	}
 	switch {
+	case errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.ENOLCK):
+		return nil, fmt.Errorf("the drive of the data folder %s has no locks (%w), and two programs must never use that folder at once; "+
+			"mount it with the option nolock, or for a Windows share nobrl, which keeps the locks on this machine", dir, err)
 	case err != nil:
 		return nil, fmt.Errorf("cannot lock the data folder: %w", err)
 	case !locked:
@@ -118,49 +122,4 @@ func claimSwarmDir(role wire.Role, cfg Config) string {
 		return cfg.DataDir
 	}
 	return swarmdir.Claim(cfg.DataDir, cfg.Invite.Root)
-}
-
-// readOrMakeKey returns the key of the node in dir, and creates one if there is none. The caller must have locked dir.
-func readOrMakeKey(dir string) (ed25519.PrivateKey, error) {
-	if key, err := ReadKey(dir); !errors.Is(err, fs.ErrNotExist) {
-		return key, err
-	}
-	key := catalog.NewSigner()
-	text, err := key.PEM()
-	if err != nil {
-		return nil, err
-	}
-	if err := durable.WriteFile(filepath.Join(dir, KeyFile), text, 0o600); err != nil {
-		return nil, fmt.Errorf("saving this node's key: %w", err)
-	}
-	return key.Private(), nil
-}
-
-var errDamagedKey = errors.New("the key is damaged")
-
-// ReadKey returns the key of the node in dir.
-func ReadKey(dir string) (ed25519.PrivateKey, error) {
-	path := filepath.Join(dir, KeyFile)
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	if key, err := catalog.ParseSigner(text); err == nil {
-		return key.Private(), nil
-	}
-	return nil, fmt.Errorf("cannot read this node's key from %s: %w; restore the file, or delete it to get a new identity", path, errDamagedKey)
-}
-
-// keyFor returns the key of the node in dir, which the caller must have locked. A volunteer whose key file is damaged
-// gets a new key. A seed or a tracker fails instead, because the catalogue lists it by its key.
-func keyFor(role wire.Role, dir string) (ed25519.PrivateKey, error) {
-	key, err := readOrMakeKey(dir)
-	isVolunteer := role == wire.Chatter || role == wire.Donor
-	if errors.Is(err, errDamagedKey) && isVolunteer {
-		if err := os.Remove(filepath.Join(dir, KeyFile)); err != nil {
-			return nil, err
-		}
-		return readOrMakeKey(dir)
-	}
-	return key, err
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
@@ -38,6 +39,9 @@ func checkDisk(cfg Config) Finding {
 			advise("Set --cache and --disk to no more than that disk can hold.")
 	case room <= 0:
 		return found("disk", Failed, "%s has %s free, which is less than --headroom says to leave free", cfg.DataDir, units.Bytes(free)).advise(elsewhere)
+	case durable.IsExposed(dir):
+		return found("disk", Warning, "the drive of %s keeps no permissions, so other users of this machine can read your invites and saved chats", cfg.DataDir).
+			advise("Mount it with umask=077. A new node's key is kept among your own settings instead.")
 	case room < ampleRoom:
 		return found("disk", Warning, "the data folder %s has room for only %s", cfg.DataDir, room).advise(elsewhere)
 	default:

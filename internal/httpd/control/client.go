@@ -39,7 +39,7 @@ func Find(ctx context.Context, dataDir string) (*Client, bool) {
 // FindProcess is like Find, but also returns a process that offers no chatter.
 func FindProcess(ctx context.Context, dataDir string) (*Client, bool) {
 	c := &Client{dataDir: dataDir}
-	raw, err := os.ReadFile(filepath.Join(dataDir, fileName))
+	raw, err := durable.ReadSecret(filepath.Join(dataDir, fileName))
 	if err != nil || json.Unmarshal(raw, &c.at) != nil || !c.at.holds(dataDir) {
 		return nil, false
 	}

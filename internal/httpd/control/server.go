@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/subtle"
 	"crypto/tls"
 	"encoding/gob"
@@ -86,17 +87,23 @@ func Offer(dataDir string, swarm []byte, process Process, open func() (Chatter, 
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
-	if durable.WriteFile(s.path, raw, 0o600) != nil {
+	if s.write(raw) != nil {
 		s.writing.Go(func() { s.keepWriting(ctx, raw) })
 	}
 	go s.http.Serve(listener) //nolint:errcheck // Serve normally returns only on Close. If it fails, callers get an error.
 	return s, nil
 }
 
+// write writes the file with the server's address and secret.
+func (s *Server) write(raw []byte) error {
+	path, _ := filepath.Abs(s.path) // Without a working folder, the write fails too.
+	return durable.WriteSecret(s.path, raw, fmt.Sprintf("%x.control", sha256.Sum256([]byte(path))))
+}
+
 // keepWriting retries writing the file with the server's address, until that works or ctx ends.
 func (s *Server) keepWriting(ctx context.Context, raw []byte) {
 	for ctxtime.Sleep(ctx, rewritePause) {
-		if durable.WriteFile(s.path, raw, 0o600) == nil {
+		if s.write(raw) == nil {
 			return
 		}
 	}

@@ -58,6 +58,10 @@ func create(dir string, trackers []wire.Peer, first catalog.Catalog, public cata
 	if err := os.MkdirAll(f.path(ModelsDir), 0o755); err != nil {
 		return nil, err
 	}
+	if durable.IsExposed(dir) {
+		return nil, fmt.Errorf("the drive of %s keeps no permissions, so other users could read the swarm's keys there; "+
+			"choose a data folder on another drive, which need not have room for the models", dir)
+	}
 	err = f.locked(func() error {
 		if _, err := f.Catalog(); err == nil {
 			return fmt.Errorf("%s already holds a swarm", dir)

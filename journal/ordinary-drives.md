@@ -1,0 +1,19 @@
+# Drives that lack a call
+
+**Decision.** A drive may lack permissions, links, times, or the syncing of folders. It must sync files and have locks. A secret is never written where other users can read it. This stands.
+
+On a drive that refused `chmod`, nothing started. On exFAT through FUSE, which accepts the call and ignores it, the node's key and the secret of the control socket were readable by everyone.
+
+| option for secrets | why not |
+|---|---|
+| go on, with a warning from `doctor` | the control secret lets another user write files as the owner |
+| refuse the drive | large models are kept on just such drives |
+| **keep the secret among the user's settings, with a pointer on the drive** | chosen for a node. A drive that moves to another machine gives a volunteer a new identity |
+
+The swarm's own keys cannot be replaced, and a backup of the folder must have them. So `init` refuses such a drive instead.
+
+Whether a drive protects a file is found by making one and looking at its mode, and at the folders above. The error of `chmod` says nothing: a share that is mounted for one user refuses it, and is safe.
+
+A folder's sync that is not supported is ignored, and a file's is not, so a copy that cannot be saved never counts. A drive with no locks is refused, with the mount option that gives it some.
+
+`join`, `run`, `pull`, `export`, `import`, `rm`, `donate` and `config` were tried on exfat-fuse and on bindfs. No NAS was.
