@@ -118,11 +118,18 @@ func TestFieldsAreRefusedAtEveryDepth(t *testing.T) {
 		{chatPath, `"web_search_options": {}`, "web_search_options"},
 		{responsesPath, `"text": {"verbosity": "novelty"}`, "verbosity"},
 		{messagesPath, `"tools": [{"name": "f", "allowed_callers": ["code_execution"]}]`, "allowed_callers"},
-		{responsesPath, `"input": [{"role": "user", "content": [{"type": "input_text", "text": "a", "novelty": 1}]}]`, "novelty"},
-		{chatPath, `"tools": [{"type": "function", "function": {"name": "f", "novelty": 1}}]`, "novelty"},
-		{messagesPath, `"messages": [{"role": "user", "content": [{"type": "text", "text": "a", "novelty": 1}]}]`, "novelty"},
+		{responsesPath, `"input": [{"role": "user", "content": [{"type": "input_text", "text": "a", "image": "b"}]}]`, "image"},
+		{chatPath, `"tools": [{"type": "function", "function": {"name": "f", "input_schema": {"type": "object"}}}]`, "input_schema"},
+		{messagesPath, `"messages": [{"role": "user", "content": [{"type": "text", "txet": "a"}]}]`, "txet"},
 		{messagesPath, `"thinking": {"type": "novelty"}`, "novelty"},
-		{ollamaPath, `"tools": [{"function": {"name": "f"}, "novelty": 1}]`, "novelty"},
+		{ollamaPath, `"tools": [{"function": {"name": "f"}, "parameters": {"type": "object"}}]`, "parameters"},
+		{ollamaPath, `"options": {"novelty": 1}`, "novelty"},
+		{responsesPath, `"reasoning": {"novelty": 1}`, "novelty"},
+		{chatPath, `"enable_thinkng": false`, "did you mean enable_thinking"},
+		{chatPath, `"maxTokens": 5`, "did you mean max_tokens"},
+		{chatPath, `"add_generation_prompt": false`, "add_generation_prompt"},
+		{chatPath, `"cached_content": "a"`, "cached_content"},
+		{chatPath, `"conversation_id": "a"`, "conversation_id"},
 	} {
 		if w := postFields(handler(says(nil)), test.path, test.fields); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), test.want) {
 			t.Errorf("%s %s: got %d %s", test.path, test.fields, w.Code, w.Body)

@@ -14,8 +14,8 @@ import (
 )
 
 // Unmarshal decodes JSON into the value that v points at. At every depth, it rejects a field that the struct lacks, so that no
-// setting is silently ignored. It allows such a field if its value turns the feature off, or if it is harmless: named in the
-// argument harmless, for the outermost object, or in the tag of a Harmless field.
+// setting is silently ignored. It allows such a field if checkUnknown does, or if it is harmless: named in the argument harmless, for
+// the outermost object, or in the tag of a Harmless or a Record field.
 func Unmarshal(raw []byte, v any, harmless ...string) error {
 	var decoded any
 	if err := json.Unmarshal(raw, &decoded); err != nil {
@@ -39,6 +39,13 @@ func Unmarshal(raw []byte, v any, harmless ...string) error {
 //	_ api.Harmless `fields:"id status"`
 type Harmless struct{}
 
+// Record is like Harmless, and also marks a struct that records a part of a conversation or defines a tool. Clients annotate those
+// freely, so any field that cannot be content is ignored.
+type Record struct{}
+
+// maxUnknownFields limits the work of judging one object's unknown fields.
+const maxUnknownFields = 100
+
 // checkFields returns an error if a decoded JSON value has a field that the type t has no place for. It leaves types that decode
 // themselves to do their own checking.
 func checkFields(value any, t reflect.Type, harmless []string) error {
@@ -60,39 +67,32 @@ func checkFields(value any, t reflect.Type, harmless []string) error {
 		return nil
 	}
 	known := make(map[string]reflect.Type)
+	isRecord := false
 	for _, field := range reflect.VisibleFields(t) {
+		isRecord = isRecord || field.Type == reflect.TypeFor[Record]()
 		harmless = append(harmless, strings.Fields(field.Tag.Get("fields"))...)
 		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
 		if field.IsExported() && !field.Anonymous && name != "-" {
 			known[cmp.Or(name, strings.ToLower(field.Name))] = field.Type
 		}
 	}
+	unknown := 0
 	for _, name := range slices.Sorted(maps.Keys(object)) {
+		var err error
 		switch {
 		case known[name] != nil:
-			if err := checkFields(object[name], known[name], nil); err != nil {
-				return err
-			}
-		case !slices.Contains(harmless, name) && !asksForNothing(name, encode(object[name])):
-			return fmt.Errorf("the field %.60s is not supported; leave it out of the request", name)
+			err = checkFields(object[name], known[name], nil)
+		case unknown == maxUnknownFields:
+			err = fmt.Errorf("an object has over %d fields that are not supported", maxUnknownFields)
+		case !slices.Contains(harmless, name):
+			unknown++
+			err = checkUnknown(name, encode(object[name]), slices.Sorted(maps.Keys(known)), isRecord)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
-}
-
-// asksForNothing reports whether an unsupported field has a JSON value that turns its feature off. Many clients send such
-// values in every request.
-func asksForNothing(field, value string) bool {
-	off := map[string]string{
-		"n": "1", "best_of": "1", "repetition_penalty": "1", "tfs_z": "1",
-		"top_logprobs": "0", "mirostat": "0", "dry_multiplier": "0", "xtc_probability": "0", "dynatemp_range": "0",
-		"logprobs": "false", "echo": "false", "background": "false",
-		"modalities": `["text"]`, "function_call": `"none"`, "verbosity": `"medium"`, "tool_choice": `"auto"`, "mode": `"standard"`,
-	}
-	if field == "web_search_options" { // Even an empty object turns the search on.
-		return value == "null"
-	}
-	return value == off[field] || slices.Contains([]string{"null", "[]", "{}", `""`}, value)
 }
 
 // RefuseMisplaced returns an error if an object of some type has text that only objects of other types have a use for. The

@@ -47,12 +47,7 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 }
 
 func read(c *api.Conn) (r request, t api.Turn, err error) {
-	// These fields say only how Anthropic should route, bill or log a request.
-	harmless := []string{
-		"metadata", "service_tier", "speed", "inference_geo", "cache_control", "diagnostics", "billing_policy", "server_timeout_minutes",
-		"fallbacks", "fallback_credit_token", "betas", "anthropic_beta", "anthropic_version", "user_profile_id", "workspace_id",
-	}
-	if err := c.Read(&r, harmless...); err != nil {
+	if err := c.Read(&r, "speed", "fallbacks", "fallback_credit_token", "anthropic_version"); err != nil {
 		return r, t, err
 	}
 	if r.Thread != nil {

@@ -17,6 +17,7 @@ type message struct {
 	// ClearAt and Output are for the system's messages.
 	ClearAt string                      `json:"clear_at"`
 	Output  struct{ Effort api.Effort } `json:"output_config"`
+	_       api.Record
 }
 
 // withoutCleared leaves out the system's messages that were meant only for an earlier turn.
@@ -57,7 +58,7 @@ type block struct {
 	Content              api.Text
 	IsError              bool `json:"is_error"`
 	Tool                 toolChange
-	_                    api.Harmless `fields:"signature data cache_control citations caller index parsed_output provider_specific_fields"`
+	_                    api.Record
 	// foreign is the type of a block that Text only tells of.
 	foreign string
 }

@@ -61,21 +61,21 @@ func (s settings) turn() api.Turn {
 }
 
 type message struct {
-	Role     string       `json:"role"`
-	Content  string       `json:"content"`
-	Thinking string       `json:"thinking,omitempty"`
-	Calls    []toolCall   `json:"tool_calls,omitempty"`
-	CallID   string       `json:"tool_call_id,omitempty"`
-	ToolName string       `json:"tool_name,omitempty"`
-	Name     string       `json:"name,omitempty"`
-	Images   []string     `json:"images,omitempty"`
-	_        api.Harmless `fields:"id"`
+	Role     string     `json:"role"`
+	Content  string     `json:"content"`
+	Thinking string     `json:"thinking,omitempty"`
+	Calls    []toolCall `json:"tool_calls,omitempty"`
+	CallID   string     `json:"tool_call_id,omitempty"`
+	ToolName string     `json:"tool_name,omitempty"`
+	Name     string     `json:"name,omitempty"`
+	Images   []string   `json:"images,omitempty"`
+	_        api.Record
 }
 
 type toolCall struct {
-	ID       string       `json:"id"`
-	Function function     `json:"function"`
-	_        api.Harmless `fields:"type"`
+	ID       string   `json:"id"`
+	Function function `json:"function"`
+	_        api.Record
 }
 
 type function struct {
@@ -86,8 +86,11 @@ type function struct {
 }
 
 type tool struct {
-	Function engine.Tool
-	_        api.Harmless `fields:"type"`
+	Function struct {
+		engine.Tool
+		_ api.Record
+	}
+	_ api.Record
 }
 
 func (s server) chat(c *api.Conn) error {
@@ -113,7 +116,7 @@ func (s server) chat(c *api.Conn) error {
 		t.Add(said, picture.Foreign)
 	}
 	for _, tool := range r.Tools {
-		t.Tools = append(t.Tools, tool.Function)
+		t.Tools = append(t.Tools, tool.Function.Tool)
 	}
 	if err := t.RefusePrefill(); err != nil {
 		return err

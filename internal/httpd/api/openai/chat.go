@@ -33,12 +33,12 @@ type message struct {
 		Function struct {
 			Name      string
 			Arguments api.Arguments
-			_         api.Harmless `fields:"parsed_arguments"`
+			_         api.Record
 		}
 		Custom struct{ Name, Input string }
-		_      api.Harmless `fields:"type index extra_content provider_specific_fields"`
+		_      api.Record
 	} `json:"tool_calls"`
-	_ api.Harmless `fields:"id refusal annotations parsed cache_control provider_specific_fields reasoning_details thinking_blocks"`
+	_ api.Record
 }
 
 // template is the field chat_template_kwargs, with which clients of llama-server and vLLM turn reasoning on and off.

@@ -11,9 +11,7 @@ import (
 
 // harmless returns the request fields that can be ignored because they cannot change a reply, together with more.
 func harmless(more ...string) []string {
-	return append(more, "user", "metadata", "store", "service_tier", "safety_identifier", "prediction",
-		"prompt_cache_key", "prompt_cache_retention", "prompt_cache_options", "usage",
-		"cache_prompt", "timings_per_token", "return_progress", "id_slot", "n_keep", "cache_salt", "priority", "request_id", "session_id")
+	return append(more, "store", "safety_identifier", "prediction", "usage", "timings_per_token", "return_progress", "id_slot", "n_keep")
 }
 
 // settings are the fields that every request for a reply has.
@@ -26,8 +24,8 @@ type settings struct {
 	KeepAlive     api.KeepAlive        `json:"keep_alive"`
 	Stream        bool                 `json:"stream"`
 	StreamOptions struct {
-		IncludeUsage bool         `json:"include_usage"`
-		_            api.Harmless `fields:"include_obfuscation continuous_usage_stats reasoning_summary_delivery"`
+		IncludeUsage bool `json:"include_usage"`
+		_            api.Record
 	} `json:"stream_options"`
 }
 

@@ -30,7 +30,7 @@ type responseRequest struct {
 
 func (s *server) respond(c *api.Conn) error {
 	var r responseRequest
-	if err := c.Read(&r, harmless("truncation", "client_metadata", "max_tool_calls")...); err != nil {
+	if err := c.Read(&r, harmless("truncation", "max_tool_calls")...); err != nil {
 		return err
 	}
 	items, err := s.responses.expand(r.Previous, r.Input)

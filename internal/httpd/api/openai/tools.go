@@ -64,12 +64,15 @@ func (b toolbox) offer(t *api.Turn) error {
 type tool struct {
 	Type string
 	definition
-	Function, Custom *definition
+	Function, Custom *struct {
+		definition
+		_ api.Record
+	}
 	// Tools lists the members of a tool whose type is "namespace".
 	Tools     []tool
 	Execution string
 	Namespace string
-	_         api.Harmless `fields:"cache_control defer_loading external_web_access search_content_types search_context_size user_location filters"`
+	_         api.Record
 }
 
 type definition struct {
@@ -111,7 +114,10 @@ func members(tools []tool) (all []member) {
 }
 
 func flatten(t tool) member {
-	own := *cmp.Or(t.Function, t.Custom, &t.definition)
+	own := t.definition
+	if nested := cmp.Or(t.Function, t.Custom); nested != nil {
+		own = nested.definition
+	}
 	misplaced := api.RefuseMisplaced("tool", map[string]string{
 		"description": t.Description, "parameters": string(t.Parameters),
 		"function.description": own.Description, "function.parameters": string(own.Parameters),

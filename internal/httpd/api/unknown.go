@@ -1,0 +1,86 @@
+package api
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Clients gain fields faster than any list of them. So a field that Kestrel does not know is judged by its value, its name and its
+// place. It is refused if it could be a setting or some content, since a reply without that would be wrong.
+
+// bookkeeping matches the names of fields that say how a server should route, bill, cache or log a request.
+var bookkeeping = regexp.MustCompile(`^(_|x_)|^(user|tags|headers|priority|timeout)$|` +
+	`(^|_)(cache|caching|metadata|billing|tier|geo|region|timeout|trace|tracing|telemetry|diagnostics|betas?|headers)(_|$)|` +
+	`(^|_)(request|session|user|profile|client|workspace|project|organization|turn)_id$`)
+
+// contentNames are the names that one API or another gives to a part of a conversation, or of a tool's definition.
+const contentNames = "content text parts name audio image images files attachments thinking reasoning reasoningcontent prefix partial " +
+	"functioncall toolcalls toolcallid toolsetname tools function arguments args input output description parameters inputschema schema strict"
+
+// onByDefault are the names of other servers' settings that ask for something when they are false.
+const onByDefault = "addgenerationprompt addspecialtokens skipspecialtokens dosample preservethinking clearthinking think reasoning " +
+	"thinking enablethinking paralleltoolcalls"
+
+// checkUnknown returns an error unless a field that its object lacks can be ignored. The object has the fields known, and is a
+// Record if isRecord is true.
+func checkUnknown(name, value string, known []string, isRecord bool) error {
+	if asksForNothing(name, value) {
+		return nil
+	}
+	plain := plainName(name)
+	for _, other := range known {
+		if isNearMiss(plain, plainName(other)) {
+			return fmt.Errorf("the field %.60s is not supported; did you mean %s?", name, other)
+		}
+	}
+	isOff := value == "false" && !slices.Contains(strings.Fields(onByDefault), plain)
+	isAnnotation := isRecord && !slices.Contains(strings.Fields(contentNames), plain)
+	if isOff || isAnnotation || bookkeeping.MatchString(snakeCase(name)) {
+		return nil
+	}
+	return fmt.Errorf("the field %.60s is not supported; leave it out of the request", name)
+}
+
+// asksForNothing reports whether an unsupported field has a JSON value that turns its feature off. Many clients send such
+// values in every request.
+func asksForNothing(field, value string) bool {
+	off := map[string]string{
+		"n": "1", "best_of": "1", "repetition_penalty": "1", "tfs_z": "1",
+		"top_logprobs": "0", "mirostat": "0", "dry_multiplier": "0", "xtc_probability": "0", "dynatemp_range": "0",
+		"modalities": `["text"]`, "function_call": `"none"`, "verbosity": `"medium"`, "tool_choice": `"auto"`, "mode": `"standard"`,
+	}
+	if field == "web_search_options" { // Even an empty object turns the search on.
+		return value == "null"
+	}
+	return value == off[field] || slices.Contains([]string{"null", "[]", "{}", `""`}, value)
+}
+
+var wordStart = regexp.MustCompile(`([a-z])([A-Z])`)
+
+func snakeCase(name string) string {
+	return strings.ToLower(wordStart.ReplaceAllString(strings.ReplaceAll(name, "-", "_"), "${1}_$2"))
+}
+
+// plainName returns a name without its case and its separators.
+func plainName(name string) string {
+	return strings.ToLower(strings.ReplaceAll(strings.ReplaceAll(name, "_", ""), "-", ""))
+}
+
+// isNearMiss reports whether two names are the same, but for one letter that is added, left out, changed or swapped with the next.
+// Very short names must be equal.
+func isNearMiss(a, b string) bool {
+	const minLetters = 4
+	if a == b || min(len(a), len(b)) < minLetters {
+		return a == b
+	}
+	for a != "" && b != "" && a[0] == b[0] {
+		a, b = a[1:], b[1:]
+	}
+	for a != "" && b != "" && a[len(a)-1] == b[len(b)-1] {
+		a, b = a[:len(a)-1], b[:len(b)-1]
+	}
+	isSwap := len(a) == 2 && len(b) == 2 && a[0] == b[1] && a[1] == b[0]
+	return isSwap || max(len(a), len(b)) <= 1
+}
