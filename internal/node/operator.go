@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
@@ -56,6 +57,7 @@ func LocateModel(ctx context.Context, where string, trustHTTP bool) (string, err
 
 // Publish adds the model at a path, a web address or an `hf:` name to the folder's catalogue, and returns its entry.
 func Publish(ctx context.Context, folder *publish.Folder, where string, opts publish.Options) (catalog.Model, error) {
+	opts.Facts = llama.FactsOf
 	if !httprange.IsRemote(where) {
 		m, err := folder.Publish(ctx, where, opts)
 		if err != nil {

@@ -6,6 +6,10 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/shirou/gopsutil/v4/mem"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/child"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -19,7 +23,7 @@ import (
 // Backend returns what the chat APIs need of this process. Listing the models uses a node that is already running,
 // if that knows them all. Any other request calls chatter, which a donor answers by starting its chatter.
 func (p *Process) Backend(running monitor.Nodes, chatter func() (*node.Chatter, error)) api.Backend {
-	return backend{running, chatter, p.cfg.Log, p.chattersModels}
+	return backend{running, chatter, p.cfg.Log, p.chattersModels, p.contextOf}
 }
 
 type backend struct {
@@ -28,6 +32,22 @@ type backend struct {
 	log     *slog.Logger
 	// chattersModels reads the manifests of the models that the chatter has used, without starting it.
 	chattersModels func() []*manifest.Manifest
+	contextOf      func(inventory.Model) int
+}
+
+// contextOf returns the context that a model has on this machine, or would get if it were loaded. It is zero if that is unknown.
+func (p *Process) contextOf(m inventory.Model) int {
+	if m.Engine != manifest.EngineLlama || m.Running.ContextTokens > 0 {
+		return m.Running.ContextTokens
+	}
+	p.mu.Lock()
+	settings := p.cfg.NodeConfig(wire.Chatter).Llama.Settings
+	p.mu.Unlock()
+	memory, err := mem.VirtualMemory()
+	if err != nil {
+		return settings.ContextTokens
+	}
+	return child.ExpectedContext(m.Facts, m.DenseBytes, m.Bytes, ipc.UsableRAM(int64(memory.Total)), settings)
 }
 
 func (p *Process) chattersModels() []*manifest.Manifest {
@@ -45,6 +65,14 @@ type lister interface {
 }
 
 func (b backend) List(ctx context.Context) ([]inventory.Model, error) {
+	models, err := b.list(ctx)
+	for i, m := range models {
+		models[i].ContextTokens = b.contextOf(m)
+	}
+	return models, err
+}
+
+func (b backend) list(ctx context.Context) ([]inventory.Model, error) {
 	nodes := b.running()
 	last := nodes[len(nodes)-1] // The last node is the chatter, if one has started.
 	models, err := last.(lister).List(ctx)

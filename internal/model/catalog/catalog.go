@@ -21,6 +21,7 @@ import (
 
 	"github.com/secure-systems-lab/go-securesystemslib/dsse"
 
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -139,6 +140,8 @@ type Model struct {
 	// withdrawn, or zero if it never was. It stands in for Catalog.Retired for the versions which that does not name.
 	NameReusedIn uint64 `json:"name_reused_in,omitzero"`
 	About
+	// Facts is zero for a synthetic model, and for one that an earlier build has published.
+	Facts gguf.Facts `json:"facts,omitzero"`
 	// DescriptionSet and LicenseSet mean that the operator has set that text, which the name's later versions then keep. Otherwise it
 	// is from this version's file, unless an earlier build signed the entry.
 	DescriptionSet bool `json:"description_set,omitzero"`

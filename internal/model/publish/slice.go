@@ -60,6 +60,8 @@ type Options struct {
 	// Profiler, if set, makes the model's usage profile once the model has been hashed. Publish and
 	// PublishURL call it, but Slice does not.
 	Profiler Profiler
+	// Facts, if set, says what the catalogue should tell of the model.
+	Facts func(gguf.Model) gguf.Facts
 	// Sized, if set, is told the model's name and size before any weights are read.
 	Sized func(name string, bytes int64)
 }
@@ -80,6 +82,15 @@ func (o Options) check(ctx context.Context, model gguf.Model) error {
 		return nil
 	}
 	return o.Check(ctx, model)
+}
+
+// entry returns the catalogue's entry for a model with the manifest m.
+func (o Options) entry(m *manifest.Manifest, model gguf.Model) catalog.Model {
+	entry := catalog.Entry(m)
+	if o.Facts != nil {
+		entry.Facts = o.Facts(model)
+	}
+	return entry
 }
 
 func (o Options) profile(ctx context.Context, m *manifest.Manifest) (popularity.Profile, error) {
@@ -105,6 +116,7 @@ func (f *Folder) Publish(ctx context.Context, path string, opts Options) (*manif
 	if err != nil {
 		return nil, err
 	}
+	entry := opts.entry(s.manifest, s.files)
 	return s.manifest, f.update(func(d *draft) error {
 		if _, err := s.files.CheckUnchanged(); cmp.Or(ctx.Err(), err) != nil {
 			return cmp.Or(ctx.Err(), err)
@@ -118,7 +130,7 @@ func (f *Folder) Publish(ctx context.Context, path string, opts Options) (*manif
 		} else {
 			d.before = append(d.before, savePaths)
 		}
-		return d.publish(catalog.Entry(s.manifest), s.files[0].Metadata, profile, opts.Staged)
+		return d.publish(entry, s.files[0].Metadata, profile, opts.Staged)
 	})
 }
 

@@ -85,11 +85,11 @@ func (f *Folder) PublishURL(ctx context.Context, address string, open func(addre
 	if err != nil {
 		return catalog.Model{}, err
 	}
-	entry := catalog.Entry(model.manifest)
+	entry := opts.entry(model.manifest, model.headers)
 	entry.URL = model.firstFileURL
 	err = f.update(func(d *draft) error {
 		d.before = append(d.before, func() error { return f.saveManifest(model.manifest) })
-		return cmp.Or(ctx.Err(), d.publish(entry, model.metadata, profile, opts.Staged))
+		return cmp.Or(ctx.Err(), d.publish(entry, model.headers[0].Metadata, profile, opts.Staged))
 	})
 	if err == nil {
 		discardCheckpoints()
@@ -99,8 +99,9 @@ func (f *Folder) PublishURL(ctx context.Context, address string, open func(addre
 
 // A webModel is the result of reading and hashing a model on a web server once.
 type webModel struct {
-	manifest     *manifest.Manifest
-	metadata     gguf.Metadata
+	manifest *manifest.Manifest
+	// headers has the model's files, which have been closed.
+	headers      gguf.Model
 	firstFileURL string
 	// firstLayout is how the first releases would have cut the model, or nil if they could not.
 	firstLayout *manifest.Layout
@@ -124,7 +125,7 @@ func hashWebModel(ctx context.Context, address string, open func(address string)
 		return webModel{}, err
 	}
 	opts.Name = cmp.Or(opts.Name, defaultName(path.Base(first.Path), len(model)))
-	result := webModel{metadata: model[0].Metadata, firstFileURL: first.String(), firstLayout: firstLayoutOf(model, opts)}
+	result := webModel{headers: model, firstFileURL: first.String(), firstLayout: firstLayoutOf(model, opts)}
 	result.manifest, err = makeManifest(model, opts.Name, cut, func(layout *manifest.Layout) ([]manifest.Hash, error) {
 		saved := checkpointFor(files, layout)
 		if !slices.ContainsFunc(files, func(f *webFile) bool { return f.sha256 == nil }) {

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
@@ -95,8 +94,8 @@ func shapeOf(metadata gguf.Metadata, tensors []gguf.Tensor, settings ipc.Setting
 		n, _ := metadata.Int(arch + "." + key)
 		return max(n, 0)
 	}
-	s := shape{trainedTokens: int(number("context_length")), expertBytes: make([]int64, min(number("block_count"), int64(len(tensors))))}
-	attending := int64(len(s.expertBytes))
+	facts := gguf.FactsOf(metadata, tensors)
+	s := shape{trainedTokens: int(facts.TrainedTokens), expertBytes: make([]int64, min(number("block_count"), int64(len(tensors))))}
 	for _, t := range tensors {
 		if block, ok := gguf.ExpertLayer(t.Name); ok && block < len(s.expertBytes) {
 			s.expertBytes[block] += t.Bytes()
@@ -105,26 +104,34 @@ func shapeOf(metadata gguf.Metadata, tensors []gguf.Tensor, settings ipc.Setting
 			// time.
 			s.denseBytes += t.Bytes()
 		}
-		if strings.HasSuffix(t.Name, ".ssm_out.weight") {
-			// A recurrent layer needs no memory for each token, because its state has a fixed size.
-			attending--
-		}
 	}
-
-	// Assume eight heads if the metadata has no single number, as when it lists them layer by
-	// layer. Few models have more.
-	heads := cmp.Or(number("attention.head_count_kv"), 8)
-	keyWidth := cmp.Or(number("attention.key_length"), number("embedding_length")/max(number("attention.head_count"), 1))
-	valueWidth := cmp.Or(number("attention.value_length"), keyWidth)
-	if number("attention.key_length_mla") > 0 {
-		// Latent attention needs no memory for values, because it stores them in its keys.
-		valueWidth = 0
-	}
-	s.tokenBytes = max(attending, 0)*(settings.KeyType.Bytes(heads*keyWidth)+settings.ValueType.Bytes(heads*valueWidth)) + maskBytes*smallBatchTokens
+	s.tokenBytes = tokenBytes(facts.Attention, settings)
 	// For each token, every picked expert has two output vectors, one before and one after
 	// weighting. The rest of a layer needs about eight more vectors.
 	s.activationBytes = 4 * number("embedding_length") * (2*number("expert_used_count") + 8)
 	return s
+}
+
+// tokenBytes returns the memory that each token of a context needs.
+func tokenBytes(a gguf.Attention, settings ipc.Settings) int64 {
+	return max(a.Layers*(settings.KeyType.Bytes(a.Keys)+settings.ValueType.Bytes(a.Values)), 0) + maskBytes*smallBatchTokens
+}
+
+// ExpectedContext returns the context, in tokens, that a model of so many bytes would get on a machine with so much RAM and no GPU.
+// It returns zero if that depends on facts that are not known.
+func ExpectedContext(facts gguf.Facts, denseBytes, bytes, ramBytes int64, settings ipc.Settings) int {
+	if facts.TrainedTokens <= 0 {
+		return settings.ContextTokens
+	}
+	s := shape{
+		trainedTokens: int(facts.TrainedTokens), tokenBytes: max(tokenBytes(facts.Attention, settings), 1),
+		denseBytes: denseBytes, expertBytes: []int64{bytes - denseBytes},
+	}
+	tokens := divideMemory(s, machine{cpus: 1, ramBytes: ramBytes}, settings).contextTokens
+	if facts.Purpose != gguf.Chat {
+		return vectorsContext(tokens, int(facts.TrainedTokens), settings)
+	}
+	return tokens
 }
 
 func newPlan(s shape, m machine, settings ipc.Settings) plan {

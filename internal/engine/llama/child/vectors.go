@@ -26,15 +26,22 @@ func (m *model) planVectors() {
 	arch, _ := m.metadata.String(gguf.KeyArchitecture)
 	isCausal := m.metadata.Value(arch+".attention.causal") != false
 	usesLast := m.pooling == gguf.LastPooling || m.pooling == gguf.RankPooling
-	m.contextTokens = cmp.Or(m.Settings.ContextTokens, min(m.contextTokens, minContextTokens))
-	if trained, ok := m.metadata.Int(arch + ".context_length"); ok {
-		// Such a model may have a table of positions, and llama.cpp aborts beyond its end.
-		m.contextTokens = min(m.contextTokens, int(trained))
-	}
+	trained, _ := m.metadata.Int(arch + ".context_length")
+	m.contextTokens = vectorsContext(m.contextTokens, int(trained), m.Settings)
 	m.batchTokens = m.contextTokens
 	if isCausal && usesLast {
 		m.batchTokens = min(smallBatchTokens, m.contextTokens)
 	}
+}
+
+// vectorsContext returns the context of a model that embeds or reranks, given the one that a model for chats would get.
+func vectorsContext(forChats, trained int, settings ipc.Settings) int {
+	tokens := cmp.Or(settings.ContextTokens, min(forChats, minContextTokens))
+	if trained > 0 {
+		// Such a model may have a table of positions, and llama.cpp aborts beyond its end.
+		return min(tokens, trained)
+	}
+	return tokens
 }
 
 // vectors sends the parent a vector for each of the texts.

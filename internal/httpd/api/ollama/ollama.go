@@ -10,7 +10,6 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
@@ -99,34 +98,6 @@ func (s server) running(c *api.Conn) error {
 		described = append(described, entry)
 	}
 	c.JSON(api.Object{"models": described})
-	return nil
-}
-
-func describe(m inventory.Model) api.Object {
-	capabilities := []string{"completion"}
-	if m.Engine == manifest.EngineLlama {
-		capabilities = append(capabilities, "tools", "thinking")
-	}
-	return api.Object{
-		"name": m.Name, "model": m.Name, "size": m.Bytes, "digest": m.Manifest, "capabilities": capabilities,
-		"modified_at": time.Unix(0, 0).UTC(), // Clients require a date, but a catalogue has none.
-		"details":     api.Object{"format": "gguf", "family": "", "families": []string{}, "parameter_size": "", "quantization_level": ""},
-	}
-}
-
-func (s server) show(c *api.Conn) error {
-	var t target
-	if err := c.Read(&t, "verbose"); err != nil {
-		return err
-	}
-	m, err := api.Find(c.Context(), s.backend, s.resolve(c.Context(), t))
-	if err != nil {
-		return err
-	}
-	described := describe(m)
-	described["license"] = m.License
-	described["model_info"] = api.Object{"general.description": m.Description}
-	c.JSON(described)
 	return nil
 }
 

@@ -69,8 +69,16 @@ func (s *server) model(c *api.Conn) error {
 // describe returns a model's entry in /v1/models. It has Anthropic's fields too, since those clients use the same path. Both
 // kinds of client require a date, which a catalogue lacks, so the date is 1970.
 func describe(m inventory.Model) api.Object {
-	return api.Object{
+	entry := api.Object{
 		"id": m.Name, "object": "model", "owned_by": "kestrel", "created": 0,
 		"type": "model", "display_name": m.Name, "created_at": "1970-01-01T00:00:00Z",
 	}
+	if m.ContextTokens > 0 {
+		// These are the names that the clients of OpenRouter, vLLM, Anthropic and llama-server look for.
+		entry["context_length"] = m.ContextTokens
+		entry["max_model_len"] = m.ContextTokens
+		entry["max_input_tokens"] = m.ContextTokens
+		entry["meta"] = api.Object{"n_ctx": m.ContextTokens, "size": m.Bytes}
+	}
+	return entry
 }
