@@ -89,6 +89,8 @@ func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *s
 	if env.node.patience != exchange.DefaultPatience || env.cmd.Flags().Changed("patience") {
 		patience = env.node.patience
 	}
+	llamaConfig := env.node.engine.llamaConfig(log)
+	llamaConfig.ContextFor = env.contextOfPresets
 	return node.Config{
 		DataDir:       env.dir.Node(role),
 		OperatorDir:   env.dir.Operator(),
@@ -111,7 +113,7 @@ func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *s
 		Patience:      patience,
 		Mirror:        env.node.mirror.Mirrored,
 		TokenTime:     env.node.tokenTime,
-		Llama:         env.node.engine.llamaConfig(log),
+		Llama:         llamaConfig,
 		Hosting:       network.Hosting{TrackerMayBeLocal: env.dir.RunsSwarm(), OnThisMachine: env.dir.HasNode(wire.Seed)},
 	}
 }

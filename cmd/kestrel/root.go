@@ -64,7 +64,7 @@ saved for every later command (kestrel config max-upload 5Mbit).`,
 	}
 	group("Chat:", newJoinCommand(env), newSwarmsCommand(env), newRunCommand(env), newServeCommand(env), newListCommand(env), newShowCommand(env),
 		newPsCommand(env), newStopCommand(env),
-		newPullCommand(env), newImportCommand(env), newExportCommand(env), newRmCommand(env), newEngineCommand(env))
+		newPullCommand(env), newImportCommand(env), newExportCommand(env), newRmCommand(env), newPresetCommand(env), newEngineCommand(env))
 	group("Donate disk:", newDonateCommand(env), newLeaveCommand(env))
 	group("Set limits:", newConfigCommand(env), newPauseCommand(env), newResumeCommand(env), newServiceCommand(env))
 	asks := env.obeyPauses

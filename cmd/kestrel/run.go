@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/conversation"
+	"github.com/kestrel-commons/kestrel/internal/cli/presets"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/reference"
@@ -130,11 +132,22 @@ func runFile(ctx context.Context, env *environment, talk *conversation.Conversat
 }
 
 func runModel(ctx context.Context, env *environment, talk *conversation.Conversation, c control.Chatter, model, prompt string) error {
+	asked := model
+	set, err := presets.Load(env.dir.PresetsFile())
+	if err != nil {
+		return err
+	}
+	model, preset := set.Resolve(asked, func(name string) bool {
+		models, _ := c.List(ctx) // Without a list of models, the chat fails too, and says why.
+		return slices.ContainsFunc(models, func(m inventory.Model) bool { return m.Name == name })
+	})
 	forecast, err := c.Forecast(ctx, model)
 	if err != nil && ctx.Err() == nil {
 		switch tagged, tagErr := completeTag(ctx, c, model); {
 		case errors.Is(tagErr, errSeveralTags):
 			return tagErr
+		case tagged != model && model != asked:
+			return fmt.Errorf("the preset %s must name its model in full, as %s", asked, tagged)
 		case tagged != model:
 			env.note("Using %s.", tagged)
 			return runModel(ctx, env, talk, c, tagged, prompt)
@@ -179,7 +192,7 @@ func runModel(ctx context.Context, env *environment, talk *conversation.Conversa
 		}
 		out := chatter.Callbacks{Piece: emit, Notice: talk.Notice, Version: func(v chatter.Version) { talk.Answering(v.Ref) }}
 		return chatter.Queued(ctx, out, func(ctx context.Context, out chatter.Callbacks) (engine.Result, error) {
-			return c.Chat(ctx, name, req, out)
+			return c.Chat(ctx, name, preset.Apply(req), out)
 		})
 	}
 	return talk.Hold(ctx, prompt)

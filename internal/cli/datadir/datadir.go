@@ -69,6 +69,9 @@ func (d Dir) UploadNoticeFile() string { return d.path("told-of-uploads") }
 // PackedRelease returns the folder for the copy of this program that a shared swarm's page offers for download.
 func (d Dir) PackedRelease() string { return d.path("release") }
 
+// PresetsFile returns the path of the file that has the volunteer's presets.
+func (d Dir) PresetsFile() string { return d.path("presets.json") }
+
 func (d Dir) path(name string) string { return filepath.Join(string(d), name) }
 
 // Create makes the data folder if it does not exist.

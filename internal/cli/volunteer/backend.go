@@ -8,6 +8,7 @@ import (
 
 	"github.com/shirou/gopsutil/v4/mem"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/presets"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/child"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
@@ -23,7 +24,7 @@ import (
 // Backend returns what the chat APIs need of this process. Listing the models uses a node that is already running,
 // if that knows them all. Any other request calls chatter, which a donor answers by starting its chatter.
 func (p *Process) Backend(running monitor.Nodes, chatter func() (*node.Chatter, error)) api.Backend {
-	return backend{running, chatter, p.cfg.Log, p.chattersModels, p.contextOf}
+	return backend{running, chatter, p.cfg.Log, p.chattersModels, p.contextOf, p.cfg.Dir.PresetsFile()}
 }
 
 type backend struct {
@@ -33,6 +34,7 @@ type backend struct {
 	// chattersModels reads the manifests of the models that the chatter has used, without starting it.
 	chattersModels func() []*manifest.Manifest
 	contextOf      func(inventory.Model) int
+	presetsFile    string
 }
 
 // contextOf returns the context that a model has on this machine, or would get if it were loaded. It is zero if that is unknown.
@@ -41,8 +43,9 @@ func (p *Process) contextOf(m inventory.Model) int {
 		return m.Running.ContextTokens
 	}
 	p.mu.Lock()
-	settings := p.cfg.NodeConfig(wire.Chatter).Llama.Settings
+	cfg := p.cfg.NodeConfig(wire.Chatter).Llama
 	p.mu.Unlock()
+	settings := cfg.SettingsFor(m.Name)
 	memory, err := mem.VirtualMemory()
 	if err != nil {
 		return settings.ContextTokens
@@ -69,7 +72,8 @@ func (b backend) List(ctx context.Context) ([]inventory.Model, error) {
 	for i, m := range models {
 		models[i].ContextTokens = b.contextOf(m)
 	}
-	return models, err
+	set, _ := presets.Load(b.presetsFile) // Each chat reports a file that cannot be read.
+	return append(models, listPresets(set, models)...), err
 }
 
 func (b backend) list(ctx context.Context) ([]inventory.Model, error) {
@@ -91,7 +95,14 @@ func (b backend) list(ctx context.Context) ([]inventory.Model, error) {
 	return models, nil
 }
 
-func (b backend) Chatter() (api.Chatter, error) { return b.chatter() }
+func (b backend) Chatter() (api.Chatter, error) {
+	set, err := presets.Load(b.presetsFile)
+	if err != nil {
+		return nil, err
+	}
+	c, err := b.chatter()
+	return withPresets{c, set}, err
+}
 
 // ChatFailed logs why a chat failed, since a client that has waited long may say only that it was cut off.
 func (b backend) ChatFailed(model string, err error) {

@@ -42,12 +42,22 @@ type Config struct {
 	SavedContextBytes int64
 	// KeepAlive is how long a chatter keeps an engine that no chat uses. If it is negative or not given, there is no limit.
 	KeepAlive engine.Optional[time.Duration]
+	// ContextFor, if it is set, is given a model's name. Unless it returns zero, that takes the place of Settings.ContextTokens.
+	ContextFor func(model string) int
 	// ChildArgs are the command-line arguments that make this same program call child.Run. This
 	// package does not import package child itself, because a program that links it needs the
 	// system's C library.
 	ChildArgs []string
 	// Log receives the engine's log messages. If it is nil, they are discarded.
 	Log *slog.Logger
+}
+
+// SettingsFor returns the settings with which a model is loaded.
+func (c Config) SettingsFor(model string) Settings {
+	if c.ContextFor != nil {
+		c.ContextTokens = cmp.Or(c.ContextFor(model), c.ContextTokens)
+	}
+	return c.Settings
 }
 
 // Engine implements engine.Engine. Up to Settings.Parallel chats take turns at computing; others wait.
@@ -80,6 +90,7 @@ type Engine struct {
 // New returns an engine that asks weights for each expert of m when the model's
 // router first picks it.
 func New(cfg Config, m *manifest.Manifest, weights engine.Cache) *Engine {
+	cfg.Settings = cfg.SettingsFor(m.Name())
 	e := newEngine(cfg, ipc.Load{Manifest: m.Raw()}, feeder{weights: weights, layout: m.Layout})
 	e.architecture = m.Traits().Architecture
 	e.feeder.keeper = newKeeper(weights, m.Layout, e.cfg.Log)
