@@ -81,8 +81,8 @@ func (s *Served) SetListed(listed []Source) error {
 
 func (s *Served) save(source Source) error {
 	data, _ := json.Marshal(servedRecord{Paths: source.Paths, Manifest: source.Manifest.Raw()}) // Strings and bytes always marshal.
-	if saved, _ := os.ReadFile(s.path(source)); bytes.Equal(saved, data) {
-		return os.Chtimes(s.path(source), time.Time{}, time.Now())
+	if saved, _ := os.ReadFile(s.path(source)); bytes.Equal(saved, data) && os.Chtimes(s.path(source), time.Time{}, time.Now()) == nil {
+		return nil
 	}
 	return durable.WriteFile(s.path(source), data, 0o600)
 }

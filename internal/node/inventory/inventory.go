@@ -99,8 +99,11 @@ func (inv *Inventory) Describe(m *manifest.Manifest) Model {
 	model := Model{Model: catalog.Entry(m), Version: VersionOf(m.Hash()), Layers: m.Layers(), Experts: m.Experts()}
 	entry, _ := inv.cfg.Metadata.Catalog().Named(m.Name())
 	model.About = entry.About
+	model.Facts.Architecture = m.Traits().Architecture
+	model.Facts.Purpose = m.Traits().Purpose
 	if inv.Listed(m) {
 		model.URL = entry.URL
+		model.Facts = cmp.Or(entry.Facts, model.Facts)
 	} else {
 		model.Retired = inv.Fate(m)
 	}

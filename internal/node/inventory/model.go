@@ -29,6 +29,8 @@ type Model struct {
 	// Layers and Experts are zero until the model's manifest has been fetched.
 	Layers  int `json:"layers,omitzero"`
 	Experts int `json:"experts,omitzero"`
+	// ContextTokens is the context that the model has on this machine, or would get. Only the chat APIs' list has it, if it is known.
+	ContextTokens int `json:"-"`
 	// LocalSlices and LocalBytes say how much of the model is on this machine's disk.
 	LocalSlices int   `json:"local_slices"`
 	LocalBytes  int64 `json:"local_bytes"`
