@@ -32,9 +32,9 @@ type checkpoint struct {
 	dueAt time.Time
 }
 
-// checkpointFor returns the checkpoint of a model's first or second reading. Its name covers all that the hashes depend on. It keeps
+// checkpointIn returns the checkpoint of a model's first or second reading. Its name covers all that the hashes depend on. It keeps
 // nothing unless each file's server promises to say when the file changes.
-func (f *Folder) checkpointFor(reading int, files []*webFile, layout *manifest.Layout) *checkpoint {
+func checkpointIn(dir string, reading int, files []*webFile, layout *manifest.Layout) *checkpoint {
 	key := sha256.New()
 	fmt.Fprintln(key, reading, layout.ChunkBytes())
 	for _, file := range files {
@@ -50,7 +50,6 @@ func (f *Folder) checkpointFor(reading int, files []*webFile, layout *manifest.L
 	for i := range layout.Len() {
 		fmt.Fprintln(key, layout.Extents(i))
 	}
-	dir := f.path(checkpointsDir)
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > checkpointLife {

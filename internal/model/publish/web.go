@@ -49,7 +49,7 @@ func (f *Folder) PublishURL(ctx context.Context, address string, open func(addre
 	}
 	read := func(cut manifest.Options) (webModel, error) {
 		return hashWebModel(ctx, u.String(), open, opts, cut, func(files []*webFile, layout *manifest.Layout) *checkpoint {
-			checkpoints = append(checkpoints, f.checkpointFor(len(checkpoints), files, layout))
+			checkpoints = append(checkpoints, checkpointIn(f.path(checkpointsDir), len(checkpoints), files, layout))
 			return checkpoints[len(checkpoints)-1]
 		})
 	}
