@@ -177,3 +177,31 @@ func ideal(t *testing.T, name string, seed int64) (gb float64, floor, excess, be
 	}
 	return gb, report.SpreadOf(floors), report.SpreadOf(excesses), report.SpreadOf(bestExcesses)
 }
+
+// The chatter needs 800 Mbit, of which the seed can have sent 200 while the model was staged.
+func TestAStagedModelHasLeftItsSeedOnlyAsFarAsTheSeedCouldSend(t *testing.T) {
+	const text = `
+name: by-hand
+limit_s: 100
+models:
+  - {name: m, layers: 1, experts: 10, top_k: 1, slice_mb: 10, routing: {topics: 1}, published: 2, staged_s: 2}
+groups:
+  - {name: seed, role: seed, count: 1, links: [{down: 100, up: 100}]}
+  - {name: trackers, role: tracker, count: 1, links: [{down: 1000, up: 1000}]}
+  - {name: donors, role: donor, count: 1, disk_gb: 1, links: [{down: 1000, up: 1000}]}
+  - name: crowd
+    role: chatter
+    count: 1
+    links: [{down: 1000, up: 1}]
+    arrive: {from_s: 2, shape: at-once}
+    chat: {model: m, turns: 1, prompt_tokens: 1, reply_tokens: 1, think_s: 1}
+`
+	s, err := scenario.Parse([]byte(text), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	need := []plan.Need{{{Slices: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}}}}
+	if got := Ideal(plan.New(s, 1), [][]plan.Need{3: need})[3][0]; math.Abs(got-6) > 0.001 {
+		t.Errorf("stall = %v s, want 6", got)
+	}
+}

@@ -14,6 +14,8 @@ type origin struct {
 	upMbit float64
 	// freeS is when the seeds will have sent everything that is queued.
 	freeS float64
+	// stagedMbit is how much more the seeds could have sent while the model was staged. It is taken to be what is wanted first.
+	stagedMbit float64
 	// leftS holds, for each slice that has been asked for so far, when it leaves the seed.
 	leftS map[slice]float64
 }
@@ -30,7 +32,7 @@ func newOrigins(p *plan.Plan) map[string]*origin {
 	origins := map[string]*origin{}
 	for i := range p.Scenario.Models {
 		m := &p.Scenario.Models[i]
-		origins[m.Name] = &origin{model: m, upMbit: upMbit, leftS: map[slice]float64{}}
+		origins[m.Name] = &origin{model: m, upMbit: upMbit, stagedMbit: m.StagedS * upMbit, leftS: map[slice]float64{}}
 	}
 	return origins
 }
@@ -38,8 +40,7 @@ func newOrigins(p *plan.Plan) map[string]*origin {
 // release queues what nobody has wanted before, and returns when the last
 // slice of the need will have left the seed.
 func (o *origin) release(need plan.Need, now float64) (readyS float64) {
-	// Any part of a staged model may have left the seed already, so a bound cannot count on the seed's queue.
-	if !o.model.Published.Timed || o.model.StagedS > 0 {
+	if !o.model.Published.Timed {
 		return now
 	}
 	readyS = now
@@ -55,7 +56,10 @@ func (o *origin) release(need plan.Need, now float64) (readyS float64) {
 	}
 	slices.SortFunc(first, func(a, b slice) int { return cmp.Or(a.layer-b.layer, a.index-b.index) })
 	for _, s := range slices.Compact(first) {
-		o.freeS = max(o.freeS, now) + plan.SliceMB(o.model, s.layer, s.index)*8/o.upMbit
+		mbit := plan.SliceMB(o.model, s.layer, s.index) * 8
+		staged := min(mbit, o.stagedMbit)
+		o.stagedMbit -= staged
+		o.freeS = max(o.freeS, now) + (mbit-staged)/o.upMbit
 		o.leftS[s] = o.freeS
 		readyS = o.freeS
 	}

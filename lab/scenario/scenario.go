@@ -91,10 +91,10 @@ type Link struct {
 	// DelayMs is the link's one-way delay.
 	DelayMs float64 `yaml:"delay_ms"`
 
-	// LossPercent is the percentage of packets lost in each direction, or nil for none. Only kernel and calibrated links lose
+	// LossPercent is the percentage of packets lost in each direction, or nil for none. Only kernel and virtual links lose
 	// packets.
 	LossPercent *float64 `yaml:"loss_percent,omitempty"`
-	// BufferMs is the depth of the queue in each direction, or nil for DefaultBufferMs. Only kernel and calibrated links have
+	// BufferMs is the depth of the queue in each direction, or nil for DefaultBufferMs. Only kernel and virtual links have
 	// queues.
 	BufferMs *float64 `yaml:"buffer_ms,omitempty"`
 }
