@@ -86,6 +86,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [web-seed](web-seed.md): A web server as one more source, one bar to the first token, and files used in place.
 - [pacing-the-web](pacing-the-web.md): Keeping a download from a web server from spoiling a call.
 - [real-hub](real-hub.md): How Kestrel talks to Hugging Face, watches an origin, and uses a proxy.
+- [slow-web-connections](slow-web-connections.md): When a connection to a web server is given up.
+- [publishing-resumes](publishing-resumes.md): How `publish` goes on after a break.
 
 ## Keeping copies
 
@@ -152,6 +154,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [gaps-in-the-record](gaps-in-the-record.md): Conversations that the record of replies has missed.
 - [coding-tools](coding-tools.md): What the chat APIs accept from coding tools.
 - [kept-models](kept-models.md): A model that its owner has saved is kept until `rm`.
+- [ordinary-drives](ordinary-drives.md): Drives that lack a call.
+- [model-facts-and-presets](model-facts-and-presets.md): Where a model's details and presets are kept.
 
 ## Engines
 
