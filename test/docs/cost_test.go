@@ -13,8 +13,8 @@ import (
 // The program and its pages take the cost of a first chat from package estimate, and the documents must agree.
 func TestTheDocumentsGiveTheProgramsCostOfAFirstChat(t *testing.T) {
 	const modelGB, denseGB = 320, 9
-	firstToken := denseGB + (modelGB-denseGB)*estimate.ExpertShare(estimate.PromptTokens)
-	firstReply := denseGB + (modelGB-denseGB)*estimate.ExpertShare(estimate.ChatTokens)
+	firstToken := denseGB + (modelGB-denseGB)*estimate.ExpertShare(estimate.PromptTokens, estimate.SparsePicks)
+	firstReply := denseGB + (modelGB-denseGB)*estimate.ExpertShare(estimate.ChatTokens, estimate.SparsePicks)
 	inTens := func(gb float64) float64 { return 10 * math.Round(gb/10) }
 	inThirds := func(gb float64) float64 { return math.Round(3 * gb / modelGB) }
 	if inThirds(firstToken) != 1 || inThirds(firstReply) != 2 {

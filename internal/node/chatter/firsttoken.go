@@ -61,7 +61,7 @@ func expertShare(m *manifest.Manifest, tokens int) float64 {
 	if m.Engine() == manifest.EngineSynth {
 		return 1 / float64(m.Experts())
 	}
-	return estimate.ExpertShare(tokens)
+	return estimate.ExpertShare(tokens, estimate.PicksOf(m.Layout))
 }
 
 // PromptTokens guesses how many tokens a prompt has. They cannot be counted, because the tokenizer is part of the

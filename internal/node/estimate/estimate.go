@@ -6,6 +6,7 @@
 package estimate
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -28,9 +29,19 @@ type FirstToken struct {
 	LeftS float64 `json:"left_s"`
 }
 
-// ExpertShare guesses what fraction of a trained model's experts the given number of tokens will use. In public
-// routing traces, 30 tokens use a third of the experts, and 150 tokens use most of them.
-func ExpertShare(tokens int) float64 { return 1 - math.Exp(-0.4*math.Pow(float64(tokens)/30, 0.6)) }
+// SparsePicks is the fraction of a layer's experts that a token uses in the largest models, which is 8 of 256.
+const SparsePicks = 1.0 / 32
+
+// PicksOf returns the fraction of a layer's experts that a token of a real model uses.
+func PicksOf(model *manifest.Layout) float64 {
+	return float64(cmp.Or(model.Traits().ExpertsUsed, usualExpertsUsed)) / float64(model.Experts())
+}
+
+// ExpertShare guesses what fraction of a trained model's experts the given number of tokens will use, if each uses the fraction
+// picks. With SparsePicks, 30 tokens use a third. It is within ten points of four models; see journal/trained-models.md.
+func ExpertShare(tokens int, picks float64) float64 {
+	return 1 - math.Exp(-0.4*picks/SparsePicks*math.Pow(float64(tokens)/30, 0.6))
+}
 
 // PageShare guesses what fraction of the pages of a model's lookup tables the given number of tokens will use. Each
 // token reads about 16 rows at random.
@@ -59,7 +70,7 @@ func FirstChat(model *manifest.Layout) (firstTokenBytes, firstReplyBytes int64) 
 	pages := bytesOf(model.Dense(), model.FirstExpert())
 	experts := bytesOf(model.FirstExpert(), model.Len())
 	after := func(tokens int) int64 {
-		return model.DenseBytes() + int64(PageShare(model, tokens)*pages+ExpertShare(tokens)*experts)
+		return model.DenseBytes() + int64(PageShare(model, tokens)*pages+ExpertShare(tokens, PicksOf(model))*experts)
 	}
 	return after(PromptTokens), after(ChatTokens)
 }

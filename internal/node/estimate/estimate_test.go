@@ -60,7 +60,7 @@ func TestTheEstimateIsCloseFromAFifthOfTheWaitOn(t *testing.T) {
 				return 0
 			}
 			return int64(l.SliceBytes(i))
-		}, estimate.ExpertShare(30))
+		}, estimate.ExpertShare(30, estimate.SparsePicks))
 
 		var elapsed, share float64
 		now := func() time.Time { return time.Unix(int64(elapsed), 0) }
