@@ -8,6 +8,8 @@ type Piece struct {
 	// Call is a complete tool call. It is never sent in parts, because its arguments must first be
 	// checked to be a JSON object.
 	Call *Call
+	// Odds belongs to the next token, and comes before whatever that adds to the reply.
+	Odds *Odds `json:",omitempty"`
 	// Vector belongs to the next of the request's Texts.
 	Vector *Vector `json:",omitempty"`
 }

@@ -38,6 +38,8 @@ type Request struct {
 	Effort Effort
 
 	Sampling Sampling
+	// Alternatives, if it is given, asks for the Odds of each token of the reply, with that many of the likeliest tokens.
+	Alternatives Optional[int] `json:",omitzero"`
 	// MaxTokens limits the length of the reply, including its reasoning.
 	MaxTokens int
 	// ContextTokens, if it is positive, limits the prompt and the reply together. It cannot raise the

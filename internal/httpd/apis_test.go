@@ -296,13 +296,13 @@ func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 func TestNoParameterIsSilentlyIgnored(t *testing.T) {
 	const start = `{"model": "big", "messages": [{"role": "user", "content": "hello"}], `
 	for name, field := range map[string]string{
-		"logprobs":    `"logprobs": true`,
-		"tools":       `"tools": [{"type": "function"}]`,
-		"tool_choice": `"tool_choice": "required"`,
-		"yaml":        `"response_format": {"type": "yaml"}`,
-		"new_sampler": `"new_sampler": 3`,
-		"new_switch":  `"chat_template_kwargs": {"new_switch": true}`,
-		"audio":       `"messages": [{"role": "assistant", "audio": {"id": "7"}}]`,
+		"top_logprobs": `"top_logprobs": 2`,
+		"tools":        `"tools": [{"type": "function"}]`,
+		"tool_choice":  `"tool_choice": "required"`,
+		"yaml":         `"response_format": {"type": "yaml"}`,
+		"new_sampler":  `"new_sampler": 3`,
+		"new_switch":   `"chat_template_kwargs": {"new_switch": true}`,
+		"audio":        `"messages": [{"role": "assistant", "audio": {"id": "7"}}]`,
 	} {
 		if w := post(says(nil), start+field+"}"); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), name) {
 			t.Errorf("%s: got %d %s", field, w.Code, w.Body)

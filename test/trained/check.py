@@ -34,6 +34,19 @@ class TrainedModels(unittest.TestCase):
                 self.assertEqual(stream.get_final_text(), chat["reply"])
             self.assertEqual(OLLAMA.chat("granite", messages, options={"temperature": 0}).message.content, chat["reply"])
 
+    def test_log_probabilities_are_those_of_llama_server(self):
+        chat = EXPECTED["chats"][0]
+        request = {"model": "granite", "messages": chat["messages"], "logprobs": True, "top_logprobs": 3}
+        with OPENAI.chat.completions.stream(temperature=0, **request) as stream:
+            streamed = stream.get_final_completion().choices[0].logprobs.content
+        whole = OPENAI.chat.completions.create(temperature=0, **request).choices[0].logprobs.content
+        for tokens in streamed, whole, OLLAMA.chat(options={"temperature": 0}, **request).logprobs:
+            self.assertEqual("".join(ours.token for ours in tokens), chat["reply"])
+            # llama-server also lists the token that ends the reply.
+            for ours, theirs in zip(tokens, EXPECTED["logprobs"], strict=False):
+                self.assertEqual([len(ours.top_logprobs), ours.top_logprobs[0].token], [3, theirs["token"]])
+                self.assertAlmostEqual(ours.logprob, theirs["logprob"], delta=0.1)
+
     def test_a_schema_is_obeyed(self):
         class Capital(pydantic.BaseModel):
             city: str

@@ -81,6 +81,9 @@ func (e *Engine) Play(ctx context.Context, req engine.Request, script Script, em
 	if err := req.CheckPurpose(gguf.Chat); err != nil {
 		return engine.Result{}, err
 	}
+	if req.Alternatives.Given {
+		return engine.Result{}, engine.Refuse("a synthetic model has no vocabulary, so it has no logprobs; leave that out of the request")
+	}
 	if req.MustCall || req.Schema != nil {
 		return engine.Result{}, engine.Refuse("a synthetic model writes only made-up words, so it cannot call a tool or follow a schema")
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 )
 
@@ -61,6 +62,8 @@ type Conn struct {
 	wroteAt time.Time
 	// version is the version of the model that is replying. It is zero until the reply's first piece.
 	version chatter.Version
+	// odds holds those of the reply's tokens that TakeOdds has yet to return.
+	odds []engine.Odds
 }
 
 // Context returns the request's context.

@@ -117,6 +117,10 @@ func (c *Conn) chat(backend Backend, t Turn, piece func(engine.Piece), idle func
 			if reply.PromptTime == 0 {
 				reply.PromptTime = time.Since(began)
 			}
+			if p.Odds != nil {
+				c.odds = append(c.odds, *p.Odds)
+				continue
+			}
 			if p.Call != nil {
 				if t.OneCall && len(reply.Calls) > 0 {
 					continue

@@ -14,6 +14,7 @@ import (
 // settings holds the fields that /api/chat and /api/generate share.
 type settings struct {
 	target
+	api.OddsFields
 	Format    json.RawMessage `json:"format"`
 	Think     api.Effort      `json:"think"`
 	KeepAlive api.KeepAlive   `json:"keep_alive"`
@@ -122,7 +123,7 @@ func (s server) chat(c *api.Conn) error {
 		return err
 	}
 	calls := 0
-	return s.reply(c, r.target, t, func(m engine.Message, _ bool) api.Object {
+	return s.reply(c, r.settings, t, func(m engine.Message, _ bool) api.Object {
 		said := message{Role: "assistant", Content: m.Content, Thinking: m.Reasoning}
 		for _, call := range m.Calls {
 			said.Calls = append(said.Calls, toolCall{ID: call.ID, Function: function{Index: calls, Name: call.Name, Arguments: json.RawMessage(call.Arguments)}})
@@ -153,7 +154,7 @@ func (s server) generate(c *api.Conn) error {
 	default:
 		t.Messages = []engine.Message{user}
 	}
-	return s.reply(c, r.target, t, func(m engine.Message, done bool) api.Object {
+	return s.reply(c, r.settings, t, func(m engine.Message, done bool) api.Object {
 		line := api.Object{"response": m.Content, "thinking": m.Reasoning}
 		if done && t.Messages != nil {
 			// A client sends this dummy back to go on with the conversation, and is refused. Without one, it would be answered
@@ -164,8 +165,11 @@ func (s server) generate(c *api.Conn) error {
 	})
 }
 
-func (s server) reply(c *api.Conn, to target, t api.Turn, format func(m engine.Message, done bool) api.Object) error {
-	t.Model = s.resolve(c.Context(), to)
+func (s server) reply(c *api.Conn, to settings, t api.Turn, format func(m engine.Message, done bool) api.Object) error {
+	if err := to.Ask(&t); err != nil {
+		return err
+	}
+	t.Model = s.resolve(c.Context(), to.target)
 	a := answer{c, to.Model, format}
 	switch {
 	case len(t.Messages) == 0 && t.Prompt == "":
@@ -202,6 +206,9 @@ func (a answer) line(m engine.Message, done bool) api.Object {
 	line := a.format(m, done)
 	line["created_at"] = time.Now().UTC()
 	line["done"] = done
+	if odds := a.conn.TakeOdds(); odds != nil {
+		line["logprobs"] = api.DescribeOdds(odds)
+	}
 	return a.conn.WithModel(line, a.model)
 }
 

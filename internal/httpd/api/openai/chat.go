@@ -10,6 +10,7 @@ import (
 type chatRequest struct {
 	settings
 	toolbox
+	api.OddsFields
 	Messages            []message            `json:"messages"`
 	MaxCompletionTokens engine.Optional[int] `json:"max_completion_tokens"`
 	Format              format               `json:"response_format"`
@@ -76,7 +77,7 @@ func (r chatRequest) turn() (t api.Turn, err error) {
 		t.Add(said, m.Content.Foreign)
 	}
 	limits := map[string]engine.Optional[int]{"max_tokens": r.MaxTokens, "max_completion_tokens": r.MaxCompletionTokens}
-	err = cmp.Or(t.Limit(limits), t.RefusePrefill(), r.Format.demand(&t), r.Verbosity.instruct(&t), r.offer(&t))
+	err = cmp.Or(t.Limit(limits), t.RefusePrefill(), r.Format.demand(&t), r.Verbosity.instruct(&t), r.offer(&t), r.Ask(&t))
 	return t, err
 }
 
@@ -89,8 +90,12 @@ func (s *server) chat(c *api.Conn) error {
 	if err != nil {
 		return err
 	}
+	var odds oddsFormat
+	if r.Logprobs {
+		odds = chatOdds
+	}
 	if r.Stream {
-		return c.Stream(s.backend, t, &chatStream{completion: newCompletion(c, r.settings, "chat.completion.chunk"), tools: r.index()})
+		return c.Stream(s.backend, t, &chatStream{completion: newCompletion(c, r.settings, "chat.completion.chunk", odds), tools: r.index()})
 	}
 	return c.Answer(s.backend, t, func(reply api.Reply) api.Object {
 		message := api.Object{"role": "assistant", "content": reply.Content, "refusal": nil}
@@ -105,7 +110,7 @@ func (s *server) chat(c *api.Conn) error {
 		if calls != nil {
 			message["tool_calls"] = calls
 		}
-		return newCompletion(c, r.settings, "chat.completion").whole("message", message, reply)
+		return newCompletion(c, r.settings, "chat.completion", odds).whole("message", message, reply)
 	})
 }
 

@@ -11,7 +11,8 @@ import (
 func (s *server) complete(c *api.Conn) error {
 	var r struct {
 		settings
-		Prompt api.Strings `json:"prompt"`
+		Prompt   api.Strings   `json:"prompt"`
+		Logprobs textOddsField `json:"logprobs"`
 	}
 	if err := c.Read(&r, harmless()...); err != nil {
 		return err
@@ -24,7 +25,14 @@ func (s *server) complete(c *api.Conn) error {
 	if err := t.Limit(map[string]engine.Optional[int]{"max_tokens": r.MaxTokens}); err != nil {
 		return err
 	}
-	answer := newCompletion(c, r.settings, "text_completion")
+	if err := api.OddsFields(r.Logprobs).Ask(&t); err != nil {
+		return err
+	}
+	var odds oddsFormat
+	if r.Logprobs.Logprobs {
+		odds = newTextOdds(t.Prompt)
+	}
+	answer := newCompletion(c, r.settings, "text_completion", odds)
 	if r.Stream {
 		return c.Stream(s.backend, t, textStream{answer})
 	}
@@ -45,10 +53,12 @@ type completion struct {
 	settings settings
 	id, kind string
 	created  int64
+	// odds is nil unless the request asks for log probabilities.
+	odds oddsFormat
 }
 
-func newCompletion(c *api.Conn, s settings, kind string) completion {
-	return completion{c, s, api.NewID("chatcmpl-"), kind, time.Now().Unix()}
+func newCompletion(c *api.Conn, s settings, kind string, odds oddsFormat) completion {
+	return completion{c, s, api.NewID("chatcmpl-"), kind, time.Now().Unix(), odds}
 }
 
 func (c completion) with(choices ...api.Object) api.Object {
@@ -59,20 +69,24 @@ func (c completion) with(choices ...api.Object) api.Object {
 	return c.conn.WithModel(answer, c.settings.Model)
 }
 
-func choice(field string, value, finishReason any) api.Object {
-	return api.Object{"index": 0, field: value, "finish_reason": finishReason, "logprobs": nil}
+func (c completion) choice(field string, value, finishReason any) api.Object {
+	var odds any
+	if c.odds != nil {
+		odds = c.odds(c.conn.TakeOdds())
+	}
+	return api.Object{"index": 0, field: value, "finish_reason": finishReason, "logprobs": odds}
 }
 
 func (c completion) whole(field string, value any, reply api.Reply) api.Object {
-	return withUsage(c.with(choice(field, value, finishReason(reply))), reply)
+	return withUsage(c.with(c.choice(field, value, finishReason(reply))), reply)
 }
 
 func (c completion) send(field string, value any) {
-	c.conn.Event("", c.with(choice(field, value, nil)))
+	c.conn.Event("", c.with(c.choice(field, value, nil)))
 }
 
 func (c completion) end(field string, value any, reply api.Reply) {
-	c.conn.Event("", c.with(choice(field, value, finishReason(reply))))
+	c.conn.Event("", c.with(c.choice(field, value, finishReason(reply))))
 	if c.settings.StreamOptions.IncludeUsage {
 		c.conn.Event("", withUsage(c.with(), reply))
 	}
