@@ -1,6 +1,7 @@
 package chatter_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,6 +19,19 @@ func TestAConversationFromAGapInTheRecordDoesNotChangeVersions(t *testing.T) {
 	t.Run("running", func(t *testing.T) { testGaps(t, false) })
 }
 
+// copyLive copies a running node's folder, and begins again if a temporary file is renamed under it.
+func copyLive(to, from string) error {
+	for {
+		err := os.CopyFS(to, os.DirFS(from))
+		if !errors.Is(err, os.ErrNotExist) || !strings.Contains(err.Error(), ".tmp") {
+			return err
+		}
+		if err := os.RemoveAll(to); err != nil {
+			return err
+		}
+	}
+}
+
 // testGaps tries each kind of gap, on a chatter that is backed up while it is stopped, or while it runs.
 func testGaps(t *testing.T, stopped bool) {
 	for _, gap := range []string{"restore", "upgrade", "full disk", "restore in place", "restore of the record"} {
@@ -30,7 +44,7 @@ func testGaps(t *testing.T, stopped bool) {
 			}
 			dir := filepath.Dir(filepath.Dir(u.libraryFiles("*")[0]))
 			backup := t.TempDir()
-			must(0, os.CopyFS(backup, os.DirFS(dir)))(t)
+			must(0, copyLive(backup, dir))(t)
 			replies := filepath.Join(dir, "replies")
 			if gap == "full disk" { // Nothing can be saved while a file has the folder's name.
 				must(0, os.Rename(replies, replies+".away"))(t)
