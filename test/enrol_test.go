@@ -40,7 +40,7 @@ func TestOnlyEnrolledDonorsCount(t *testing.T) {
 func TestSurplusIsKeptUntilTheOperatorSaysWhomToTrust(t *testing.T) {
 	t.Parallel()
 	s := newReadySwarm(t)
-	wantWords(t, s.operator.run("status"), "No spare copy", "kestrel enrol --everyone")
+	wantWords(t, s.operator.run("status"), "No spare copy", "kestrel enrol NAME")
 	for _, step := range []struct {
 		args  []string
 		keeps bool

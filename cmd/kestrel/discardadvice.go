@@ -46,7 +46,10 @@ func statusAdvice(s *wire.Status, fileless []catalog.Model) string {
 	if len(fileless) == 0 || !s.Ready {
 		return ""
 	}
-	if s.Lack.Bytes > 0 || slices.ContainsFunc(s.Models, lacksRoom) || placement.NeedsDiscard(s, 0, "", totalBytes(fileless), false) {
+	short := slices.ContainsFunc(s.Models, func(m wire.ModelStatus) bool { return m.AtRisk > 0 })
+	// Donors offer the room of retired versions until they have found that no origin proves those.
+	aboutToLack := short && placement.NeedsDiscard(s, 0, "", totalBytes(fileless), false)
+	if s.Lack.Bytes > 0 || slices.ContainsFunc(s.Models, lacksRoom) || aboutToLack {
 		return "The listed models need room that old versions may be taking. " + discardAdvice(fileless)
 	}
 	if len(s.Models) == 0 || s.RetiredBytes == 0 {

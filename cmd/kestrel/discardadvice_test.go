@@ -55,6 +55,11 @@ func TestStatusSaysBeforehandThatOldVersionsWillBeInTheWay(t *testing.T) {
 			t.Errorf("the advice is %q, want %q", got, want)
 		}
 	}
+	full := crowdedStatus(300, false)
+	full.Models = append(full.Models, full.Models[0])
+	if got := statusAdvice(full, fileless); strings.Contains(got, "discard") {
+		t.Errorf("while no copy is missing, the advice is %q", got)
+	}
 	if got := statusAdvice(crowdedStatus(600, false), fileless) + statusAdvice(short, nil); got != "" {
 		t.Errorf("where a discard is of no use, the advice is %q", got)
 	}

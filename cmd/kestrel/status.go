@@ -165,7 +165,6 @@ func writeEnrolment(w io.Writer, s *wire.Status) {
 	if s.KeepsSurplus {
 		fmt.Fprintln(w, "No donor is enrolled, so a stranger with no disk could pose as many donors, and be counted above. No spare copy is")
 		fmt.Fprintln(w, "deleted to make room until the operator says whom to trust, with `kestrel enrol NAME`.")
-		fmt.Fprintln(w, "In a swarm with no strangers, `kestrel enrol --everyone` does that too.")
 		if slices.ContainsFunc(s.Models, lacksRoom) && slices.ContainsFunc(s.Models, hasSurplus) {
 			fmt.Fprintln(w, "Some slices find no room now, while others have spare copies. Add disk, or say whom to trust.")
 		}
