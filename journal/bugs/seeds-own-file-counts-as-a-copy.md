@@ -14,4 +14,6 @@
 
 **Cost.** A donor keeps an imported file open while it lends it, so its drive cannot be unmounted meanwhile. Marks exist only on Linux, and only while their node runs: with the seed stopped, its file counts as the donor's. That is still one file for one copy, which the donor serves, and it yields again when the seed returns.
 
+**A false alarm.** A later outside test saw a donor download all of a model that it had imported. Its two machines shared a folder, so the import was the seed's very file. With a copy of that file, the donor downloads nothing.
+
 **Test.** `TestOneFileIsOneCopyWhoeverHasIt`, and the script of this name.
