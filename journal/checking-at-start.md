@@ -15,7 +15,7 @@ A donor counted only once it had read its whole disk. By calculation that is 36 
 | Report only the checked slices | Needs no change of protocol. But after a power cut in which all holders restart, chats would find no source for half an hour |
 | **Report the others as unchecked** | Chosen. The index lists such a donor among the slice's chatters, which are already sources and not copies, so placement needs no change |
 
-Only the last was built. While it checks, the donor follows no tracker, which would order slices that it has. Offering no room would also do that, but a full donor is sent evictions, and refusing them slows every donor's.
+Only the last was built. The donor takes orders from its first batch on, and checks at once any ordered slice that it has. At first it followed no tracker until the end, which [for 4 TB was nine hours](large-donors.md).
 The first batch is in no order, since waiting for a tracker that is catching up would hold up both.
 
 ## What it gains

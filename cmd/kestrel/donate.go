@@ -81,7 +81,7 @@ func runDonate(ctx context.Context, env *environment) (err error) {
 		return err
 	}
 	defer closeInto(&err, p)
-	donor, err := p.StartDonor(ctx)
+	donor, err := startDonor(ctx, p)
 	if err != nil {
 		return err
 	}

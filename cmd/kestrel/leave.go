@@ -224,7 +224,7 @@ func handOver(ctx context.Context, env *environment, invite catalog.Invite, term
 	if paused := p.Traffic().Paused; paused != "" {
 		return nil, errPausedDonor(paused)
 	}
-	leaver, err = p.StartDonor(ctx)
+	leaver, err = startDonor(ctx, p)
 	if err != nil {
 		return nil, err
 	}

@@ -48,17 +48,21 @@ func ownClaim(dir string) string {
 
 // claimsOn returns the claims in the folder of slices of the donor in dir: its own, and those of others.
 func claimsOn(dir string) (ours, others []string) {
-	entries, _ := os.ReadDir(filepath.Join(dir, SlicesDir)) // Nothing is deleted from a folder that cannot be listed.
-	current := ownClaim(dir)
-	for _, entry := range entries {
-		claim := strings.TrimSuffix(entry.Name(), insideSuffix)
-		if !strings.HasPrefix(claim, claimPrefix) {
-			continue
+	var names []string
+	// Nothing is deleted from a folder that cannot be listed.
+	_ = store.VisitNames(filepath.Join(dir, SlicesDir), func(name string) {
+		if strings.HasPrefix(name, claimPrefix) {
+			names = append(names, name)
 		}
+	})
+	slices.Sort(names)
+	current := ownClaim(dir)
+	for _, name := range names {
+		claim := strings.TrimSuffix(name, insideSuffix)
 		if _, err := os.Lstat(filepath.Join(dir, claim)); err == nil || claim == current {
-			ours = append(ours, entry.Name())
+			ours = append(ours, name)
 		} else {
-			others = append(others, entry.Name())
+			others = append(others, name)
 		}
 	}
 	return ours, others

@@ -124,28 +124,36 @@ func Inconclusive(err error) bool {
 // and verifies those that have gone, been written to or come back. That reads no weights from a sound disk.
 func (c *Checker) WatchFiles(ctx context.Context, period time.Duration) {
 	s := c.store
-	var last map[manifest.Hash]time.Time
-	for {
-		written := make(map[manifest.Hash]time.Time, len(last))
+	for first := true; ; first = false {
 		for _, hash := range s.List() {
+			e, before := c.lastWatched(hash)
 			at, err := s.Modified(hash)
-			before, seen := last[hash]
-			if !seen {
-				before = c.writtenAt(hash)
-			}
 			// The files that are there at the start are left to Check.
-			suspect := err != nil || (last != nil && !at.Equal(before))
-			if suspect && (Inconclusive(s.Verify(hash)) || s.found.syncStored(ctx, hash) != nil) {
-				at = before // The file is looked at again next time.
+			suspect := err != nil || (!first && at.UnixNano() != before)
+			looksAgain := suspect && (Inconclusive(s.Verify(hash)) || s.found.syncStored(ctx, hash) != nil)
+			if e != nil && !looksAgain {
+				s.mu.Lock()
+				e.watchedNs = at.UnixNano()
+				s.mu.Unlock()
 			}
-			written[hash] = at
 		}
-		last = written
 		s.Quarantine.takeInStrays(ctx)
 		if !ctxtime.Sleep(ctx, period) {
 			return
 		}
 	}
+}
+
+// lastWatched returns a slice's entry, if it has one, and the time that its file is known to have had when it was sound.
+func (c *Checker) lastWatched(hash manifest.Hash) (_ *entry, unixNs int64) {
+	s := c.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e := s.index.entries[hash]
+	if e == nil {
+		return nil, 0
+	}
+	return e, cmp.Or(e.watchedNs, e.written.UnixNano())
 }
 
 // writtenAt returns the time that a slice's file had when the store finished it, or zero if that is not known.
@@ -165,17 +173,17 @@ func (q *Quarantine) takeInStrays(ctx context.Context) {
 	s := q.store
 	var strays []manifest.Hash
 	s.namesMu.Lock()
-	listing, _ := s.disk.List() // A folder that cannot be listed is tried again next time.
-	s.mu.Lock()
-	for _, item := range listing {
-		slice, final, ok := parseName(item.Name())
+	// A folder that cannot be listed is tried again next time.
+	_ = s.disk.Visit(func(name string) {
+		slice, final, ok := parseName(name)
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		known := s.index.entries[slice.Hash] != nil || s.index.quarantined[slice.Hash] != nil
 		if ok && final && !known {
 			s.index.setQuarantined(slice.Hash, &quarantinedFile{slice: slice, takesRoom: !s.opts.Evict})
 			strays = append(strays, slice.Hash)
 		}
-	}
-	s.mu.Unlock()
+	})
 	s.namesMu.Unlock()
 	for _, hash := range strays {
 		if ctx.Err() == nil {

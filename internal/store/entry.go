@@ -40,21 +40,23 @@ type entry struct {
 
 	// Store.mu guards all of the fields below.
 
-	have  manifest.ChunkSet
-	state state
+	have manifest.ChunkSet
 	// unverified holds the chunks that Unverified.Keep has saved. If there are any, the entry is abandoned and have is empty.
 	unverified manifest.ChunkSet
+	state      state
 	// renamed means that the file has its final name. Changing it requires Store.namesMu as well as
 	// Store.mu.
 	renamed bool
 	durable bool
-	// written is the time that the file had when the store had finished writing it. It is zero if that is not known.
-	written time.Time
 	// optional means that the slice was begun only because there was room to spare, so that it may be
 	// dropped unfinished to make room for a slice that is needed.
 	optional bool
 	// hidesUse means that only a pull counts as a use of the slice. See Options.HideUse.
 	hidesUse bool
+	// written is the time that the file had when the store had finished writing it. It is zero if that is not known.
+	written time.Time
+	// watchedNs is the time that the file had when Checker.WatchFiles last accepted it, or zero.
+	watchedNs int64
 	// synced describes the file as it was when it was last verified and synced. It is zero if that is not known.
 	synced fileVersion
 	// quarantine, if it is set, takes over the file when the entry is dropped, so that the file is not deleted.

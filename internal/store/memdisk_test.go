@@ -116,6 +116,14 @@ func (d *memDisk) Remove(name string) error {
 	return d.do("remove", func() error { delete(d.names, name); return nil })
 }
 
+func (d *memDisk) Visit(visit func(string)) error {
+	listing, err := d.List()
+	for _, item := range listing {
+		visit(item.Name())
+	}
+	return err
+}
+
 func (d *memDisk) List() ([]fs.DirEntry, error) {
 	listing := fstest.MapFS{}
 	for name := range d.names {

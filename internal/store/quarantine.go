@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -70,7 +71,7 @@ func (x *index) hasReplaced(e *entry) bool {
 
 // ListWithQuarantined returns what List and Quarantine.List do, which is every slice that has a finished file to be deleted one day.
 func (s *Store) ListWithQuarantined() []manifest.Hash {
-	return append(s.Quarantine.List(), s.List()...)
+	return slices.Insert(s.List(), 0, s.Quarantine.List()...)
 }
 
 // List lists the slices whose donated files have failed their check, and are still on the disk.

@@ -15,6 +15,9 @@ import (
 // relookTimeout is how long a proved deletion waits for a tracker to say who else still has the slice.
 const relookTimeout = 2 * time.Second
 
+// slicesInHand is how many slices a donor works on at a time, where it need not compare them all. Each takes over a kilobyte meanwhile.
+const slicesInHand = 4096
+
 // A holding is one of this donor's slices, and what is known of the other copies.
 type holding struct {
 	audit.Sample

@@ -84,7 +84,7 @@ func WithholdForLong(d *Donor, refusers ...wire.PeerID) {
 
 // PlanToShedAll looks up every slice, and returns a function that sheds them onto a witness.
 func PlanToShedAll(ctx context.Context, d *Donor, witness wire.Peer) (carryOut func()) {
-	held := d.sheddable(ctx, newShedding())
+	held := d.sheddable(ctx, d.cfg.Store.List(), newShedding())
 	e := errand{Anchor: retain.Anchor{Peer: witness}, census: newCensus(d, held)}
 	for _, h := range held {
 		e.samples = append(e.samples, h.Sample)
@@ -95,8 +95,8 @@ func PlanToShedAll(ctx context.Context, d *Donor, witness wire.Peer) (carryOut f
 // CanvassTwice asks the guessed holders as two rounds of leaving would.
 func CanvassTwice(ctx context.Context, d *Donor) {
 	rounds := newShedding()
-	d.canvass(ctx, rounds)
-	d.canvass(ctx, rounds)
+	d.canvass(ctx, d.cfg.Store.List(), rounds)
+	d.canvass(ctx, d.cfg.Store.List(), rounds)
 }
 
 // Force has a donor meet its present cap at any cost.

@@ -216,25 +216,15 @@ func (d *Donor) shed(ctx context.Context, rounds *shedding) (stuck bool) {
 		return d.Obstacle() != nil
 	}
 	before := d.ExcessBytes()
-	held := d.sheddable(ctx, rounds)
-	var known *census
-	if !d.vacating() { // A donor that is leaving has no other slice to take in a scarce one's place.
-		known = newCensus(d, held)
-	}
+	var held []holding
 	stuck = true
-	fruitlessPlans := 0
-	for left := held; len(left) > 0 && ctx.Err() == nil; left = known.remaining() {
-		needBytes := d.neededBytes()
-		if needBytes > 0 {
-			needBytes = rounds.reach(max(needBytes, int64(left[0].Slice.Bytes)), fruitlessPlans)
+	if d.vacating() { // Every slice is to go, so none need be compared with all the others, or taken in a scarce one's place.
+		for hashes := range slices.Chunk(d.cfg.Store.List(), slicesInHand) {
+			stuck = !d.shedAmong(ctx, d.sheddable(ctx, hashes, rounds), nil, rounds) && stuck
 		}
-		plan := retain.Plan(d.worthShedding(left, rounds), needBytes, rounds.failures)
-		stuck = stuck && len(plan) == 0
-		excessBytes := d.ExcessBytes()
-		d.shedOntoAnchors(ctx, plan, known, rounds)
-		if fruitlessPlans++; d.ExcessBytes() < excessBytes {
-			fruitlessPlans = 0
-		}
+	} else {
+		held = d.sheddable(ctx, d.cfg.Store.List(), rounds)
+		stuck = !d.shedAmong(ctx, held, newCensus(d, held), rounds)
 	}
 	switch {
 	case d.ExcessBytes() < before:
@@ -247,16 +237,37 @@ func (d *Donor) shed(ctx context.Context, rounds *shedding) (stuck bool) {
 		rounds.fruitless++
 	}
 	if d.vacating() && d.ExcessBytes() >= before {
-		d.canvass(ctx, rounds)
+		for hashes := range slices.Chunk(d.cfg.Store.List(), slicesInHand) {
+			d.canvass(ctx, hashes, rounds)
+		}
 	}
 	d.handOn(held)
 	return stuck || d.DeleteErr() != nil
 }
 
-// sheddable returns the slices that can be shed, in the order in which they are to go.
-func (d *Donor) sheddable(ctx context.Context, rounds *shedding) []holding {
+// shedAmong deletes as many of some holdings as the donor's limits need, and reports whether it has found an anchor to ask.
+func (d *Donor) shedAmong(ctx context.Context, held []holding, known *census, rounds *shedding) (asked bool) {
+	fruitlessPlans := 0
+	for left := held; len(left) > 0 && ctx.Err() == nil; left = known.remaining() {
+		needBytes := d.neededBytes()
+		if needBytes > 0 {
+			needBytes = rounds.reach(max(needBytes, int64(left[0].Slice.Bytes)), fruitlessPlans)
+		}
+		plan := retain.Plan(d.worthShedding(left, rounds), needBytes, rounds.failures)
+		asked = asked || len(plan) > 0
+		excessBytes := d.ExcessBytes()
+		d.shedOntoAnchors(ctx, plan, known, rounds)
+		if fruitlessPlans++; d.ExcessBytes() < excessBytes {
+			fruitlessPlans = 0
+		}
+	}
+	return asked
+}
+
+// sheddable returns those of some slices that can be shed, in the order in which they are to go.
+func (d *Donor) sheddable(ctx context.Context, hashes []manifest.Hash, rounds *shedding) []holding {
 	var samples []audit.Sample
-	for ofSlice := range d.provable(slices.Values(d.cfg.Store.List()), retain.Shed) {
+	for ofSlice := range d.provable(slices.Values(hashes), retain.Shed) {
 		samples = append(samples, ofSlice[0])
 	}
 	held := lookUp(ctx, samples, d.cfg.Trackers.Holders)

@@ -72,7 +72,7 @@ func (d *Donor) checkOrdered(ctx context.Context, ordered []wire.Assignment) {
 
 // batchLength returns how many of some slices it takes to fill a batch.
 func (d *Donor) batchLength(hashes []manifest.Hash, batchBytes int) (n int) {
-	for ; n < len(hashes) && batchBytes > 0; n++ {
+	for ; n < min(len(hashes), slicesInHand) && batchBytes > 0; n++ {
 		slice, _ := d.cfg.Store.Find(hashes[n]) // A slice that has been dropped takes no reading.
 		batchBytes -= slice.Bytes
 	}
@@ -91,15 +91,17 @@ func (d *Donor) beginKeeping() {
 func (d *Donor) scarcities(ctx context.Context) map[manifest.Hash]int {
 	for !d.cfg.Trackers.Led() && ctxtime.Sleep(ctx, time.Second/10) {
 	}
-	var samples []audit.Sample
-	for _, hash := range d.cfg.Store.List() {
-		if refs := d.cfg.Metadata.Refs(hash); len(refs) > 0 {
-			samples = append(samples, audit.Sample{Ref: refs[0], Slice: manifest.Slice{Hash: hash}})
-		}
-	}
 	scarcity := make(map[manifest.Hash]int)
-	for _, h := range lookUp(ctx, samples, d.cfg.Trackers.Holders) {
-		scarcity[h.Slice.Hash] = wire.MaxSources + 1 - len(h.holders)
+	for hashes := range slices.Chunk(d.cfg.Store.List(), slicesInHand) {
+		var samples []audit.Sample
+		for _, hash := range hashes {
+			if refs := d.cfg.Metadata.Refs(hash); len(refs) > 0 {
+				samples = append(samples, audit.Sample{Ref: refs[0], Slice: manifest.Slice{Hash: hash}})
+			}
+		}
+		for _, h := range lookUp(ctx, samples, d.cfg.Trackers.Holders) {
+			scarcity[h.Slice.Hash] = wire.MaxSources + 1 - len(h.holders)
+		}
 	}
 	return scarcity
 }

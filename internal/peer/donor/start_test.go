@@ -93,3 +93,19 @@ func TestEachSliceCountsOnceItIsCheckedAndTheRarestFirst(t *testing.T) {
 	})
 	awaitCounted(s, 0, rare, m.Len()-rare)
 }
+
+func TestADonorTakesOrdersWhileItChecksItsDisk(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	d := s.Donors(1, 50)[0]
+	s.Publish("trial", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+	d.TrackerClient.Unchecked(manifest.Hash{1}) // This check never ends.
+	m := s.Publish("m", 5)
+	s.Await("it follows its tracker, and holds the new model", func() bool {
+		return s.Trackers[0].Tracker.Status().Followers == 1 && !slices.ContainsFunc(allHashes(m), func(h manifest.Hash) bool { return !d.Store.Has(h) })
+	})
+	if standing := d.Donor.Stats().Standing; standing != wire.Checking {
+		t.Errorf("it tells its owner that it is %v", standing)
+	}
+}

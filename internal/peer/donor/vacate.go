@@ -55,11 +55,11 @@ func (d *Donor) SlicesToVacate() int {
 	})
 }
 
-// canvass asks every anchor that may have a copy of a remaining slice, by each version that has the slice. A tracker can only guess
+// canvass asks every anchor that may have a copy of one of some slices, by each version that has the slice. A tracker can only guess
 // who has a retired version, and the owner's patience would end before the guesses had been tried one round at a time.
-func (d *Donor) canvass(ctx context.Context, rounds *shedding) {
+func (d *Donor) canvass(ctx context.Context, hashes []manifest.Hash, rounds *shedding) {
 	var samples []audit.Sample
-	for ofSlice := range d.provable(slices.Values(d.cfg.Store.List()), retain.Shed) {
+	for ofSlice := range d.provable(slices.Values(hashes), retain.Shed) {
 		samples = append(samples, ofSlice...)
 	}
 	var plan []retain.Deletion
@@ -101,7 +101,11 @@ func (d *Donor) CheckImportsHandedOn(ctx context.Context) error {
 		}
 	}
 	for _, hash := range d.cfg.Store.List() {
-		imported[hash] = d.cfg.Store.Imports.Linked(hash)
+		if d.cfg.Store.Imports.Linked(hash) {
+			imported[hash] = true
+		} else {
+			delete(imported, hash)
+		}
 	}
 	wanted := slices.DeleteFunc(slices.Collect(maps.Keys(imported)), func(hash manifest.Hash) bool {
 		slice := d.about(hash)

@@ -151,8 +151,8 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	s.news = news{used: len(c.used)}
 	report := &wire.Report{Traffic: pending.traffic, Ping: beat && since(s.heardAt) > wire.Heartbeat/2}
 	report.Standing = c.standing
-	// A donor that is still checking its disk might be told to fetch slices that it has already.
-	report.Following = c.role == wire.Donor && c.trackers.leader == s && !c.stillCheckingLocked()
+	// A donor that is still checking its disk may be told to fetch a slice that it has, and then checks that one at once.
+	report.Following = c.role == wire.Donor && c.trackers.leader == s
 	load := c.load
 	space := c.space
 	listed := s.state.Models
