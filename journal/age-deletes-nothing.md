@@ -27,3 +27,6 @@ Where nobody is enrolled every copy of such a version stays, and otherwise one d
 
 **A discard of named versions was rejected.** A discard ends at the next replacement, so a donor that is away throughout keeps its copies, and `status` asks for another. A lasting list of names would spare that.
 But versions share slices, and a donor that lacks the manifest of a version which is not on the list cannot tell that it holds one of its last copies. A discard of everything has no such case.
+
+**A week of releases.** 200 donors that nobody had enrolled gave six times the size of three models. Each day one model was replaced and its old file deleted, and each night a third of the donors were off.
+With no discard, the third release had stayed short of three copies. With a discard whenever `publish` or `status` asked for one, every release had three within 30 s. At first `status` also asked on a night when no copy was missing, so it now waits until one is.

@@ -24,6 +24,9 @@ chat. It works behind a home router, and you can stop it at any time.
 With --mirror it keeps all of the swarm's models, or all of those that you name, and follows their new
 versions. It also serves any file that you have imported, without storing it again or ever deleting it.
 
+With --only or --except it takes copies of just some models, and of their later versions. Copies of others that it
+already has stay, until kestrel leave passes them on.
+
 It also offers the chat page and the APIs, as kestrel serve does. Weights for your own chats are limited by
 --cache, and not by --disk. Weights that are both donated and used by your chats are stored only once.
 
@@ -31,7 +34,7 @@ While it runs, kestrel config changes its limits, kestrel pause stops its traffi
 donation and frees the disk.
 
 If kestrel serve is running on the data folder, donate asks that to donate too, and exits. To start a
-mirror, stop kestrel serve first.`,
+mirror, or to choose models, stop kestrel serve first.`,
 		Example: "  kestrel donate --disk 20GB\n  kestrel donate --disk 200GB --max-upload 10Mbit --monthly-cap 500GB\n  kestrel donate --disk 1TB --mirror qwen3",
 		Args:    takesMirrored(env),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runVolunteer(cmd.Context(), env, runDonate) },
@@ -44,6 +47,7 @@ mirror, stop kestrel serve first.`,
 func declareDonorFlags(env *environment, cmd *cobra.Command) {
 	declareDisk(env, cmd)
 	declareMirror(env, cmd)
+	declareChoice(env, cmd)
 	env.node.declareChatter(cmd)
 	declareAPIFlags(env, cmd)
 }
@@ -59,6 +63,9 @@ func runDonate(ctx context.Context, env *environment) (err error) {
 		// The command succeeds, so that the service manager does not start it again and again.
 		env.note("This machine has left the swarm with `kestrel leave`. To donate again, run `kestrel config disk SIZE` on this data folder, and start the service.")
 		return nil
+	}
+	if err := checkChoice(env); err != nil {
+		return err
 	}
 	_ = os.Remove(env.dir.LeftFile()) // The mark counts only while no size has been given or saved.
 	dir := env.dir.Node(wire.Donor)

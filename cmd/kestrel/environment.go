@@ -112,6 +112,7 @@ func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *s
 		Private:       env.node.private && role == wire.Chatter,
 		Patience:      patience,
 		Mirror:        env.node.mirror.Mirrored,
+		Choice:        env.node.choice(),
 		TokenTime:     env.node.tokenTime,
 		Llama:         llamaConfig,
 		Hosting:       network.Hosting{TrackerMayBeLocal: env.dir.RunsSwarm(), OnThisMachine: env.dir.HasNode(wire.Seed)},

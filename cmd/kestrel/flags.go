@@ -38,6 +38,8 @@ type nodeOptions struct {
 	pausedFor string
 	private   bool
 	mirror    mirrorFlag
+	only      modelNames
+	except    modelNames
 	patience  time.Duration
 	tokenTime time.Duration
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/units"
@@ -39,7 +40,9 @@ The weights of the others make way when room is needed.`,
 
 func reportModels(env *environment, models []inventory.Model) error {
 	listed := slices.DeleteFunc(slices.Clone(models), func(m inventory.Model) bool { return m.Retired != "" })
-	return env.report(map[string]any{"models": listed, "retired": models[len(listed):]}, func(w io.Writer) {
+	invite, _ := env.dir.Invite(env.join) // The models have just been listed by it.
+	donated := env.dir.DonatedModels(invite.Root)
+	return env.report(map[string]any{"models": listed, "retired": models[len(listed):], "donated": donated}, func(w io.Writer) {
 		fmt.Fprintln(w, "NAME\tENGINE\tSIZE\tON THIS MACHINE")
 		for _, m := range models {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s", m.Ref(), m.Engine, units.Bytes(m.Bytes), localShare(m))
@@ -54,5 +57,20 @@ func reportModels(env *environment, models []inventory.Model) error {
 			}
 			fmt.Fprintln(w)
 		}
+		writeDonated(w, donated, listed)
 	})
+}
+
+// writeDonated shows what the machine keeps for the swarm. A version that is not listed is named in full.
+func writeDonated(w io.Writer, donated []datadir.DonatedModel, listed []inventory.Model) {
+	if len(donated) > 0 {
+		fmt.Fprintln(w, "\nDONATED COPIES OF\tSLICES\tSIZE")
+	}
+	for _, d := range donated {
+		name := d.Name
+		if !slices.ContainsFunc(listed, func(m inventory.Model) bool { return m.Version == d.Version }) {
+			name += "@" + d.Version
+		}
+		fmt.Fprintf(w, "%s\t%d\t%s\n", name, d.Slices, units.Bytes(d.Bytes))
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 )
 
@@ -28,11 +27,9 @@ func (f *mirrorFlag) Set(text string) error {
 		f.Mirrored = donor.Mirrored{All: all}
 		return nil
 	}
-	names := strings.Fields(strings.ReplaceAll(text, ",", " "))
-	for _, name := range names {
-		if err := manifest.CheckName(name); err != nil {
-			return err
-		}
+	var names modelNames
+	if err := names.Set(text); err != nil {
+		return err
 	}
 	f.Mirrored = donor.Mirrored{Names: names}
 	return nil

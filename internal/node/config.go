@@ -96,6 +96,8 @@ type Config struct {
 	SiblingDir string
 	// Mirror says which models a donor keeps whole.
 	Mirror donor.Mirrored
+	// Choice says of which models a donor takes copies.
+	Choice donor.Choice
 
 	// SeedOnly makes every slice come from a seed. The lab uses it as a baseline in which peers do not share.
 	// It gains nothing and a lone seed cannot carry a crowd, so turn it on only for that comparison, as journal/archive/first-benchmarks.md does.

@@ -78,12 +78,14 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 			fetchedForThisSwarm := fetched.has(h) && len(n.metadata.Refs(h)) > 0
 			return !fetchedForThisSwarm && v.inventory.OfOtherSwarm(h)
 		}
+		cfg.Mirror.Within = cfg.Choice
 		d := &Donor{Volunteer: v, lent: lendImports(v), ofOtherSwarm: ofOtherSwarm}
 		d.donor = donor.New(donor.Config{
 			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v, fetched, d.lent}, Log: n.log,
 			Web:          v.exchange,
 			OfOtherSwarm: ofOtherSwarm,
 			Mirrors:      func(h manifest.Hash) bool { return cfg.Mirror.Has(n.metadata, h) },
+			Choice:       cfg.Choice,
 			Imports:      func() []manifest.Hash { return Lendable(cfg.SiblingDir) },
 			CheckOwner:   owner.check,
 			CheckDrive:   func() error { return watchOwnDrive(cfg.DataDir) },

@@ -49,7 +49,7 @@ func (t *Tracker) bearsOnPlans(p *index.Peer, r *wire.Report) bool {
 		mayBeNewSource := p.Quiet() || slices.ContainsFunc(r.News, func(n wire.News) bool { return len(n.Held) > 0 })
 		return mayBeNewSource && t.lacksCopies()
 	}
-	sameStance := r.Standing == p.Standing && r.Following == p.Following && r.TakesStaged == p.TakesStaged
+	sameStance := r.Standing == p.Standing && r.Following == p.Following && r.TakesStaged == p.TakesStaged && slices.Equal(r.Unwanted, p.Unwanted)
 	gainedRoom := r.FreeBytes/2 > p.FreeBytes
 	lost := slices.ContainsFunc(r.News, func(n wire.News) bool { return len(n.Dropped)+len(n.Unchecked) > 0 })
 	return lost || p.Quiet() || !sameStance || gainedRoom

@@ -45,6 +45,8 @@ type Config struct {
 	OfOtherSwarm func(manifest.Hash) bool
 	// Mirrors, if it is set, reports whether the owner has chosen to keep a slice, so that no tracker may have it evicted.
 	Mirrors func(manifest.Hash) bool
+	// Choice says of which models the donor takes copies.
+	Choice Choice
 	// CheckDrive, if it is set, returns an error while the drive that should hold the slices is away.
 	CheckDrive func() error
 	// CheckOwner, if it is set, returns an error while the folder of slices is another donor's. It is called before each deletion.
@@ -126,8 +128,11 @@ func New(cfg Config) *Donor {
 
 		unwritable: rate.Sometimes{Interval: warnEvery},
 	}
-	cfg.Trackers.SetSpace(d.offeredSpace)
-	cfg.Trackers.SetWitness(trackerclient.Witness{Find: d.findForWitness, Custody: d.custody})
+	cfg.Trackers.SetWitness(trackerclient.Witness{
+		Find: d.findForWitness, Custody: d.custody,
+		Unwanted: func() []manifest.ModelID { return cfg.Choice.unwanted(cfg.Metadata.Catalog()) },
+	})
+	cfg.Trackers.SetSpace(d.offeredSpace) // This comes last, so that no room is offered for a model that is not wanted.
 	return d
 }
 

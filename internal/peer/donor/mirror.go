@@ -36,13 +36,15 @@ const (
 type Mirrored struct {
 	All   bool
 	Names []string
+	// Within leaves out the models of which the donor is to take no copies at all.
+	Within Choice
 }
 
 // Any reports whether the donor is a mirror.
 func (c Mirrored) Any() bool { return c.All || len(c.Names) > 0 }
 
 func (c Mirrored) includes(m *manifest.Manifest) bool {
-	return c.All || slices.Contains(c.Names, m.Name())
+	return (c.All || slices.Contains(c.Names, m.Name())) && c.Within.Wants(m.Name())
 }
 
 // Has reports whether a slice is in a released or staged version of a mirrored model.

@@ -29,8 +29,15 @@ func (d *Donor) followCatalog(ctx context.Context) {
 			signal(gained)
 		}
 	})()
+	var warnedOf []string
 	for {
 		changed := d.cfg.Metadata.Changed()
+		signed := d.cfg.Metadata.Catalog()
+		if unknown := d.cfg.Choice.unknown(signed); signed.Version > 0 && !slices.Equal(unknown, warnedOf) {
+			if warnedOf = unknown; len(unknown) > 0 {
+				d.cfg.Log.Warn("the swarm has no model by a name that --only or --except gives; `kestrel list` shows the names", "names", unknown)
+			}
+		}
 		pause := sweepEvery
 		if !d.sweep() {
 			pause = sweepRetry

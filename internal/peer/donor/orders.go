@@ -2,6 +2,7 @@ package donor
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,12 +16,13 @@ import (
 func (d *Donor) carryOut(ctx context.Context, orders *wire.Orders, running *sync.WaitGroup) {
 	d.checkOrdered(ctx, orders.Fetch)
 	var batches [wire.ClassExtra + 1][]manifest.Ref
+	unwanted := d.cfg.Choice.unwanted(d.cfg.Metadata.Catalog())
 	for _, a := range orders.Fetch {
 		class := max(a.Class, wire.ClassRepair) // A tracker must not be able to give copies a chat's priority.
 		switch {
 		case d.keeps(a.Ref): // The tracker sent this order before it got the report of the slice.
 			d.cfg.Trackers.Done(a.Ref, true)
-		case d.halted.Load():
+		case d.halted.Load(), slices.Contains(unwanted, a.Ref.Model):
 			d.cfg.Trackers.Done(a.Ref, false)
 		case class == wire.ClassRepair && d.setRaisable(a.Ref, false):
 			running.Go(func() {

@@ -156,12 +156,14 @@ func (c *Client) SetDriveAway(away bool) {
 	c.driveAway = away
 }
 
-// A Witness is what only the donor can tell, when others ask it for proofs.
+// A Witness is what only the donor can tell, when others ask it for proofs or trackers have its report.
 type Witness struct {
 	// Find returns a slice whose manifest the donor may lack.
 	Find func(manifest.Hash) (manifest.Slice, bool)
 	// Custody says how the donor keeps a slice.
 	Custody func(manifest.Hash) wire.Custody
+	// Unwanted lists the models of which the donor takes no copies.
+	Unwanted func() []manifest.ModelID
 }
 
 // SetWitness must be called before the donor's standing becomes wire.Keeping.

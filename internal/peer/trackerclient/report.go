@@ -155,6 +155,7 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	report.Following = c.role == wire.Donor && c.trackers.leader == s
 	load := c.load
 	space := c.space
+	unwanted := c.witness.Unwanted
 	listed := s.state.Models
 	staged := s.state.Staged
 	c.mu.Unlock()
@@ -171,6 +172,9 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	}
 	fresh = slices.DeleteFunc(fresh, func(m *manifest.Manifest) bool { return slices.Contains(restated, m) })
 	report.News = c.buildNews(known, listed, fresh, pending, used)
+	if unwanted != nil {
+		report.Unwanted = unwanted()
+	}
 	if space != nil {
 		room := space()
 		report.DiskBytes = room.LimitBytes

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -47,6 +48,8 @@ type Peer struct {
 	reported time.Time
 
 	inventories []*inventory
+	// Unwanted lists the models of which a donor takes no copies.
+	Unwanted []manifest.ModelID
 
 	tasks []*Task
 	// pace measures how many tasks a second the peer finishes.

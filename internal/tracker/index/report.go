@@ -15,6 +15,7 @@ func (x *Index) Report(p *Peer, r *wire.Report, now time.Time) {
 	}
 	x.setUplink(p, r.UpBytesPerS)
 	p.Vitals = r.Vitals
+	p.Unwanted = r.Unwanted
 	p.quiet = false
 	p.reported = now
 	x.recount(p)

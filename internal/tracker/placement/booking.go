@@ -93,6 +93,9 @@ func (r *round) mayStrandRoom(roomBytes func(*index.Peer) int64) bool {
 	var rooms []int64
 	byNetwork := make(map[netip.Prefix]int64)
 	for _, t := range r.takers.all {
+		if choosy(t.Peer) {
+			continue
+		}
 		sureBytes := max(min(t.roomBytes-t.ObsoleteBytes, roomBytes(t.Peer))-r.largestMissingBytes, 0)
 		rooms = append(rooms, sureBytes)
 		byNetwork[t.Network] += sureBytes

@@ -49,7 +49,9 @@ func (r *round) survey() {
 	}
 	for _, p := range r.x.Donors() {
 		if r.pool.Has(p) {
-			diskBytes += min(p.DiskBytes-max(reserveBytes(p), p.ObsoleteBytes), r.catalog.distinctBytes)
+			if !choosy(p) {
+				diskBytes += min(p.DiskBytes-max(reserveBytes(p), p.ObsoleteBytes), r.catalog.distinctBytes)
+			}
 			floorBytes += min(p.DiskBytes-reserveBytes(p), r.catalog.distinctBytes)
 		}
 	}

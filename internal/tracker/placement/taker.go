@@ -351,11 +351,15 @@ func wouldCount(pool *index.Pool, p *index.Peer, s *index.Slice) bool {
 	return pool.Networks() < index.SpreadNetworks || inNetwork(pool, s, p) < index.PerNetwork
 }
 
-// lacks reports whether p knows of s, and neither has it nor has an order for it.
+// lacks reports whether p knows of s and wants its model, and neither has it nor has an order for it.
 func lacks(p *index.Peer, s *index.Slice) bool {
 	knows := p.TakesStaged || !s.Staged()
-	return knows && !p.Holds(s) && p.Task(s) == nil
+	wants := !choosy(p) || !slices.Contains(p.Unwanted, s.Ref().Model)
+	return knows && wants && !p.Holds(s) && p.Task(s) == nil
 }
+
+// choosy reports whether p leaves some model out. A sum of the room that any slice could use must then leave p out.
+func choosy(p *index.Peer) bool { return len(p.Unwanted) > 0 }
 
 // inNetwork counts the pool's copies of s, made and on their way, in p's network.
 func inNetwork(pool *index.Pool, s *index.Slice, p *index.Peer) (n int) {

@@ -69,7 +69,7 @@ func (w *world) tell(p *index.Peer, news wire.News) {
 	if p.Role == wire.Donor && vitals.FreeBytes < 0 {
 		w.t.Fatal("a donor was given more than it has room for")
 	}
-	w.Report(p, &wire.Report{Vitals: vitals, News: []wire.News{news}}, w.now)
+	w.Report(p, &wire.Report{Vitals: vitals, News: []wire.News{news}, Unwanted: p.Unwanted}, w.now)
 }
 
 func (w *world) plan() []placement.Order {
