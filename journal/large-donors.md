@@ -14,12 +14,13 @@ An index that is trusted after a clean stop would count copies sooner, but could
 | before | 383 MB | 672 MB |
 | rounds of 4,096 slices, no second table of files' times, and garbage held to a quarter of the heap | 225 MB | 230 MB |
 | folders listed a part at a time | 207 MB | 224 MB |
-FINAL
+| and at most 4,096 slices in a batch of the check, which gained nothing that shows | 219 MB | 223 MB |
 
 The first three changes were not measured apart. In the heap's profile, `leave`'s plan had taken 170 MB, and the table of times 20 MB. The store's index takes about 60 MB, or 300 bytes a slice.
 
 **What remains.**
 
+- Without the program's file the peaks are under 190 MB, but the donor crashed under `prlimit --data=200000000`, which also counts what is mapped and never used. No limit on resident memory was tried.
 - A lowered `disk` and `--force` still compare all slices, at about 1 kB each.
 - The garbage collector is set at the start, so a donor that grows large within one run keeps the default until its next.
 - Slices that are not checked yet are repaired elsewhere if they are below three copies.
