@@ -238,7 +238,7 @@ func TestSettings(t *testing.T) {
 
 func TestAChatGoesOnSoonAfterItsSeedRestarts(t *testing.T) {
 	steady := run(t, sim.DefaultOptions(), lone...).Turns[0].StallS
-	killed := run(t, sim.DefaultOptions(), append(lone, "events: []", "events: [{at_s: 10, do: kill, who: seed, count: 1, for_s: 5}]")...).Turns[0].StallS
+	killed := run(t, sim.DefaultOptions(), append(lone, "events: []", "events: [{at_s: 30, do: kill, who: seed, count: 1, for_s: 5}]")...).Turns[0].StallS
 	if killed < steady+5 || killed > steady+15 {
 		t.Errorf("five seconds without the seed took the stall from %.0f to %.0f s", steady, killed)
 	}
