@@ -51,6 +51,9 @@ type Spec struct {
 	// Models lists the scenario's models, for a system under test that has no catalogue of its own.
 	Models []Model
 
+	// HasHotSet tells a rival that a few experts of the chatter's model take most picks, so that it can choose its best settings.
+	HasHotSet bool
+
 	// These fields configure a chatter's engine.
 	Model     string
 	TokenTime time.Duration

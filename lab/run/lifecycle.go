@@ -91,6 +91,8 @@ func (s *swarm) specOf(h *host) member.Spec {
 	}
 	if h.Chat != nil {
 		spec.Model = s.manifestOf(h).Name()
+		routing := s.plan.Scenario.Model(h.Chat.Model).Routing
+		spec.HasHotSet = routing.Hot > 0 && routing.HotShare > 0.5
 		spec.FirstTurn = h.nextTurn()
 		spec.Turns = workload.Turns(s.plan.Scenario, h.Chat)[spec.FirstTurn:]
 		spec.TokenTime = time.Duration(s.plan.Scenario.Model(h.Chat.Model).TokenMs * float64(time.Millisecond))

@@ -200,6 +200,9 @@ func (p *peer) load(ctx context.Context) error {
 	if err := p.send(order{Do: "add", Model: model, Torrent: p.sharedPath(model, ".torrent")}); err != nil {
 		return err
 	}
-	go p.prefetch(ctx, m, used)
+	// Without a hot set, prefetching raises the rival's p99 excess by a third: see journal/flat-routing-against-libtorrent.md.
+	if p.spec.HasHotSet {
+		go p.prefetch(ctx, m, used)
+	}
 	return nil
 }
