@@ -2,6 +2,7 @@ package store
 
 import (
 	"io"
+	"io/fs"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -44,6 +45,11 @@ type mediumFile struct {
 
 func (f mediumFile) ReadAt(p []byte, offset int64) (int, error)  { return f.reader.ReadAt(p, offset) }
 func (f mediumFile) WriteAt(p []byte, offset int64) (int, error) { return f.writer.WriteAt(p, offset) }
+
+// Stat lets timeOf see the file under the Medium.
+func (f mediumFile) Stat() (fs.FileInfo, error) {
+	return f.file.(interface{ Stat() (fs.FileInfo, error) }).Stat()
+}
 
 // throughMedium returns a reader of a slice whose file was opened without the Store's disk.
 func (s *Store) throughMedium(slice manifest.Slice, file io.ReaderAt) io.ReaderAt {

@@ -4,11 +4,8 @@ package run
 
 import (
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 )
 
@@ -32,9 +29,8 @@ func newScratch() (*os.File, error) {
 			held.Close()
 		}
 	}
-	// The name always has the same length, so that it does not change how a node's memory is laid out.
-	dir := filepath.Join(parent, strings.Replace(scratchPattern, "*", fmt.Sprintf("%016x", rand.Uint64()), 1))
-	if err := os.Mkdir(dir, 0o700); err != nil {
+	dir, err := os.MkdirTemp(parent, scratchPattern)
+	if err != nil {
 		return nil, err
 	}
 	return lockDir(dir)
