@@ -63,8 +63,7 @@ type Options struct {
 	// Progress receives lines that say how the run is going.
 	Progress io.Writer
 
-	// outAlias, if set, is the name by which the nodes know Out. Its length is always the same, since that of a path changes
-	// how a node's memory is laid out, and so the order in which it visits some maps.
+	// outAlias, if set, is the name by which the nodes know Out. It is the same in every run: see aliasOf.
 	outAlias string
 }
 
@@ -81,7 +80,16 @@ func Run(ctx context.Context, p *plan.Plan, opts Options) (rec *report.Record, e
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(scratch.Name()), scratch.Close()) }()
-	s, err := newSwarm(p, opts, scratch.Name())
+	scratchDir := scratch.Name()
+	if opts.Links == member.VirtualLinks {
+		alias, err := aliasOf(scratch)
+		if err != nil {
+			return nil, err
+		}
+		defer alias.Close()
+		scratchDir = alias.Name()
+	}
+	s, err := newSwarm(p, opts, scratchDir)
 	if err != nil {
 		return nil, err
 	}

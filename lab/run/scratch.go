@@ -4,9 +4,12 @@ package run
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const scratchPattern = "kestrel-lab.*"
@@ -34,6 +37,17 @@ func newScratch() (*os.File, error) {
 		return nil, err
 	}
 	return lockDir(dir)
+}
+
+// aliasOf opens a folder under a name that is the same in every run, for this process and those that it starts.
+// A path can change what a node allocates, and so the order in which it visits some maps.
+func aliasOf(dir *os.File) (*os.File, error) {
+	const descriptor = 200 // It is far above those that are open at the start.
+	fd, err := unix.FcntlInt(dir.Fd(), unix.F_DUPFD, descriptor)
+	if err != nil {
+		return nil, os.NewSyscallError("fcntl", err)
+	}
+	return os.NewFile(uintptr(fd), fmt.Sprint("/dev/fd/", fd)), nil
 }
 
 func lockDir(dir string) (*os.File, error) {

@@ -56,7 +56,7 @@ func newStack(shared *shared, id int) *Stack {
 	site := &shared.sites[id]
 	s := &Stack{
 		orders: make(chan struct{}, maxOrders),
-		wire:   wire{shared: shared, id: id, site: site},
+		wire:   wire{shared: shared, id: id, site: site, senderEnds: make([]int, shared.nodes)},
 		router: router{kind: site.natKind(), flows: map[endpoint]*flow{}},
 	}
 	s.tcp = tcpStack{stack: s, conns: map[tcpKey]*tcpConn{}}

@@ -33,7 +33,7 @@ type envelope struct {
 type parcel struct {
 	envelope
 	// previous is the offset of the parcel that was left for the same receiver before this one, or zero.
-	previous uint64
+	previous int
 }
 
 const parcelBytes = int(unsafe.Sizeof(parcel{}))
@@ -58,6 +58,8 @@ type wire struct {
 	coming []*packet
 	queued queue[*packet]
 	spare  []*packet
+	// senderEnds, which has an entry for each node, and offsets are the memory of bySender.
+	senderEnds, offsets []int
 }
 
 // send puts a packet that consists of head and body through the uplink, and leaves it for its receiver.
@@ -76,8 +78,8 @@ func (w *wire) send(e envelope, to int32, head, body []byte, now time.Duration) 
 	p := at[parcel](arena, offset)
 	p.envelope = e
 	for inbox := &receiver.inboxes[w.window%2]; ; {
-		p.previous = inbox.Load()
-		if inbox.CompareAndSwap(p.previous, uint64(offset)) {
+		p.previous = int(inbox.Load())
+		if inbox.CompareAndSwap(uint64(p.previous), uint64(offset)) {
 			return
 		}
 	}
@@ -118,26 +120,41 @@ func (w *wire) beginWindow() {
 
 func (w *wire) collect() {
 	last := (w.window - 1) % 2
-	known := len(w.coming)
-	for offset := int(w.site.inboxes[last].Load()); offset != 0; {
-		p := at[parcel](w.arenas[last], offset)
+	newest := int(w.site.inboxes[last].Load())
+	if newest == 0 {
+		return
+	}
+	arena := w.arenas[last]
+	for _, offset := range w.bySender(arena, newest) {
 		k := w.newPacket()
-		k.envelope = p.envelope
+		k.envelope = at[parcel](arena, offset).envelope
 		// This delay comes before the queue, which changes no packet's fate, and makes a window twice as long.
 		k.due += w.site.down.delay
-		copy(k.bytes(), w.arenas[last][offset+parcelBytes:])
+		copy(k.bytes(), arena[offset+parcelBytes:])
 		w.coming = append(w.coming, k)
-		offset = int(p.previous)
 	}
-	if len(w.coming) > known {
-		// An uplink sends one packet at a time, so no two have the same time and sender.
-		slices.SortFunc(w.coming, func(a, b *packet) int {
-			if a.due != b.due {
-				return cmp.Compare(a.due, b.due)
-			}
-			return cmp.Compare(a.from.node, b.from.node)
-		})
+	slices.SortFunc(w.coming, func(a, b *packet) int { return cmp.Compare(a.due, b.due) })
+}
+
+// bySender returns the offsets of an inbox's parcels, sorted by their senders. How those were interleaved depends on
+// the cores. It is a counting sort, because even the depth of another's recursion would keep a run from repeating.
+func (w *wire) bySender(arena []byte, newest int) []int {
+	ends := w.senderEnds
+	clear(ends)
+	for offset := newest; offset != 0; offset = at[parcel](arena, offset).previous {
+		ends[at[parcel](arena, offset).from.node]++
 	}
+	for id := 1; id < len(ends); id++ {
+		ends[id] += ends[id-1]
+	}
+	parcels := ends[len(ends)-1]
+	w.offsets = slices.Grow(w.offsets[:0], parcels)[:parcels]
+	for offset := newest; offset != 0; offset = at[parcel](arena, offset).previous {
+		end := &ends[at[parcel](arena, offset).from.node]
+		*end--
+		w.offsets[*end] = offset
+	}
+	return w.offsets
 }
 
 func (w *wire) isReachedBy(sender int) bool {

@@ -13,6 +13,8 @@ import (
 	"time"
 	_ "unsafe" // for go:linkname
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-commons/kestrel/lab/twin"
 )
 
@@ -54,6 +56,7 @@ func SeedSetting(seed uint64) string { return fmt.Sprintf("%s=%016x", seedVar, s
 // Recipe builds a program that has a virtual clock.
 func Recipe() twin.Recipe {
 	const hideMachine = `if len(name) > 6 && (name[:6] == "/proc/" || name[:5] == "/sys/") { return nil, &PathError{"open", name, syscall.ENOENT} }`
+	alwaysWait := fmt.Sprintf("if trap == %d { a6 &^= %d }", unix.SYS_PREADV2, unix.RWF_NOWAIT)
 	return twin.Recipe{
 		Name:  "virtual/clock",
 		Added: map[string]string{"runtime/virtual.go": runtimeSource, "crypto/internal/sysrand/virtual.go": sysrandSource},
@@ -72,10 +75,12 @@ func Recipe() twin.Recipe {
 			{Path: "crypto/internal/sysrand/rand.go", Before: "err := read(b)", After: "err := readSeeded(b)"},
 			// A real socket would not keep virtual time, and could reach the machine's own network.
 			{Path: "net/hook_unix.go", Before: "= syscall.Socket", After: "= func(int, int, int) (int, error) { return -1, syscall.ENETDOWN }"},
-			// The lab's only link is the alias by which it hides the length of a folder's real name.
+			// The lab's only links are those by which it hides its folders' real names.
 			{Path: "path/filepath/path.go", Before: "return evalSymlinks(path)", After: "_, err := os.Stat(path); return Clean(path), err"},
 			// Libraries read the machine's load and free memory there, which no two runs would find the same.
 			{Path: "os/file_unix.go", Before: "setSticky := false", After: hideMachine + "; setSticky := false"},
+			// A read that is asked not to wait would succeed or fail by what the machine happens to have cached.
+			{Path: "syscall/syscall_linux.go", Before: "var errno uintptr\n\tr1, r2, errno =", After: alwaysWait + "; var errno uintptr; r1, r2, errno ="},
 			// All the nodes would wait for one node's flush, and no run cuts the machine's power.
 			{Path: "internal/poll/fd_fsync_posix.go", Before: "return syscall.Fsync(fd.Sysfd)", After: "_ = syscall.Fsync; return nil"},
 		},
