@@ -7,26 +7,38 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// busySeedShare is the share of their uplinks from which the seeds count as busy.
+const busySeedShare = 0.8
+
 // claims sums up what the peers say that they are doing. The tracker's lock must be held.
 func (t *Tracker) claims() (sum wire.Claims) {
 	var lateMs []int64
+	var donorsSpare, seedsSpare, seedsSent int64
 	for _, s := range t.sessions {
 		if s.peer.Quiet() || !s.activity.Stated {
 			continue
 		}
 		sentBytesPerS := min(s.activity.SentBytesPerS, maxBelievedBytes)
 		sum.SentBytesPerS += sentBytesPerS
-		usableBytesPerS := sentBytesPerS
 		// A chatter may have nothing that others want, so its idle uplink would hide a shortage.
-		if s.peer.Role != wire.Chatter {
-			usableBytesPerS = max(min(s.peer.UpBytesPerS, maxBelievedBytes), sentBytesPerS)
+		switch spare := max(min(s.peer.UpBytesPerS, maxBelievedBytes)-sentBytesPerS, 0); s.peer.Role {
+		case wire.Donor:
+			donorsSpare += spare
+		case wire.Seed:
+			seedsSpare += spare
+			seedsSent += sentBytesPerS
 		}
-		sum.UpBytesPerS += usableBytesPerS
 		if s.activity.ChatWaits && s.peer.Role == wire.Chatter {
 			lateMs = append(lateMs, s.activity.LateMs)
 		}
 	}
 	sum.WaitingChats = len(lateMs)
+	sum.UpBytesPerS = sum.SentBytesPerS + seedsSpare
+	// Chats turn to a seed only for what donors do not give them. So if they wait for a busy seed, idle donors lack what is wanted.
+	seedsAreBusy := seedsSent > 0 && float64(seedsSent) >= busySeedShare*float64(seedsSent+seedsSpare)
+	if !seedsAreBusy || sum.WaitingChats == 0 {
+		sum.UpBytesPerS += donorsSpare
+	}
 	if len(lateMs) > 0 {
 		slices.Sort(lateMs)
 		sum.MedianLateMs = lateMs[len(lateMs)/2]
