@@ -83,18 +83,26 @@ func runVolunteer(ctx context.Context, env *environment, run func(context.Contex
 	}
 }
 
+// keepHTTPAddress makes the command's later servers listen where the one with this URL does.
+func (env *environment) keepHTTPAddress(address string) error {
+	page, err := url.Parse(address)
+	if err != nil {
+		return err
+	}
+	host := page.Hostname()
+	if given, _, err := net.SplitHostPort(env.http.addr); err == nil {
+		host = given
+	}
+	env.http.addr = net.JoinHostPort(host, page.Port())
+	return nil
+}
+
 // serving notes that the page is served at address, where it stays when the nodes restart. The context that it returns ends
 // when they are to do so.
 func (d *donation) serving(ctx context.Context, address string) (context.Context, error) {
-	page, err := url.Parse(address)
-	if err != nil {
+	if err := d.env.keepHTTPAddress(address); err != nil {
 		return nil, err
 	}
-	host := page.Hostname()
-	if given, _, err := net.SplitHostPort(d.env.http.addr); err == nil {
-		host = given
-	}
-	d.env.http.addr = net.JoinHostPort(host, page.Port())
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	ctx, d.closeNodes = context.WithCancel(ctx)

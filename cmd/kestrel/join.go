@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -22,15 +23,17 @@ import (
 
 func newJoinCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "join INVITE-or-LINK",
+		Use:   "join INVITE-or-LINK-or-SITE",
 		Short: "Join a swarm, and list its models",
 		Long: `Join saves a swarm's invite, so that later commands use that swarm. It also saves any limits that you give
-with it. Models from swarms that you joined before stay on the disk, and kestrel swarms lists those swarms.`,
-		Example: "  kestrel join kestrel2…\n  kestrel join kestrel2… --cache 50GB --max-upload 2Mbit",
+with it. Models from swarms that you joined before stay on the disk, and kestrel swarms lists those swarms.
+
+Given a web site, join fetches the swarm's public invite from there over HTTPS, and shows the swarm's key. From
+then on it trusts that key, and not the site.`,
+		Example: "  kestrel join kestrel2…\n  kestrel join example.org\n  kestrel join kestrel2… --cache 50GB --max-upload 2Mbit",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			env.join = args[0]
-			if _, err := env.invite(); err != nil {
+			if err := takeInvite(cmd.Context(), env, args[0]); err != nil {
 				return err
 			}
 			// The settings are saved before joining, so that a kestrel that is already running here applies them.
@@ -52,6 +55,26 @@ with it. Models from swarms that you joined before stay on the disk, and kestrel
 	env.node.declareChatter(cmd)
 	env.declareJSON(cmd)
 	return cmd
+}
+
+// takeInvite has the command use the swarm that an invite, a link or a web site names.
+func takeInvite(ctx context.Context, env *environment, text string) error {
+	env.join = text
+	_, err := env.invite()
+	site, isSite := joined.Site(text)
+	if err == nil || !isSite {
+		return err
+	}
+	if reason := env.stopReason(env.node.limits); reason != "" {
+		return fmt.Errorf("cannot ask %s for an invite: %s", site.Host, reason)
+	}
+	invite, err := joined.Fetch(ctx, http.DefaultTransport, site)
+	if err != nil {
+		return err
+	}
+	env.note("%s offers the swarm whose key is %s. Kestrel will take only models that this key has signed.", site.Host, invite.Root)
+	env.join = invite.String()
+	return nil
 }
 
 // joinSwarm makes the swarm that env.join names the default for later commands, and returns its models. If a name may be missing

@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/httpd"
@@ -22,7 +24,8 @@ func newServeCommand(env *environment) *cobra.Command {
 		Short: "Offer the swarm's models to chat programs, and on a chat page",
 		Long: `Serve offers a chat page in your browser, and answers programs that are made for OpenAI's, Anthropic's or
 Ollama's API. It stays connected to the swarm between chats. While it runs, other kestrel commands on the same
-data folder work through it, and use its settings.`,
+data folder work through it, and use its settings. If this machine has not joined a swarm, the page asks for an
+invite.`,
 		Example: "  kestrel serve\n  kestrel serve --http 0.0.0.0:8080 --api-key SECRET\n  kestrel serve --http localhost:11434   # in Ollama's place",
 		Args:    takes(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runVolunteer(cmd.Context(), env, runServe) },
@@ -40,6 +43,11 @@ func declareAPIFlags(env *environment, cmd *cobra.Command) {
 }
 
 func runServe(ctx context.Context, env *environment) (err error) {
+	if _, err := env.invite(); errors.Is(err, datadir.ErrNotJoined) {
+		if err := awaitInvite(ctx, env); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
 	p, ctx, err := env.openVolunteer(ctx, env.daemonLog())
 	if err != nil {
 		return err

@@ -7,10 +7,10 @@ import (
 	"path"
 )
 
-// isOwnersOnly reports whether a request removes or downloads a model, or changes a limit.
+// isOwnersOnly reports whether a request removes or downloads a model, joins a swarm, or changes a limit.
 func isOwnersOnly(r *http.Request) bool {
 	switch path.Clean(r.URL.Path) {
-	case "/api/delete", "/api/pull", "/ui/remove":
+	case "/api/delete", "/api/pull", "/ui/remove", "/ui/join":
 		return true
 	case "/ui/limits", "/ui/donation":
 		return r.Method != http.MethodGet

@@ -47,6 +47,7 @@ func (p *publicPage) site() http.Handler {
 	p.template = template.Must(template.New("").Parse(publicHTML))
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", p)
+	mux.HandleFunc("GET "+catalog.WellKnownPath, p.serveInvite)
 	mux.Handle("GET /assets/style.css", http.FileServerFS(assets))
 	mux.Handle("GET /assets/icon.svg", http.FileServerFS(assets))
 	mux.Handle("GET /"+release.Path, p.offer)
@@ -152,6 +153,17 @@ func (p *publicPage) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	_ = p.template.Execute(w, v) // The write fails only if the visitor has disconnected.
+}
+
+// serveInvite gives the public invite to kestrel join.
+func (p *publicPage) serveInvite(w http.ResponseWriter, _ *http.Request) {
+	invite, ok := p.node.Metadata().PublicInvite()
+	if !ok {
+		http.Error(w, "This swarm is by invitation.", http.StatusNotFound)
+		return
+	}
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	fmt.Fprintln(w, invite)
 }
 
 func (p *publicPage) recentSummary() swarmSummary {

@@ -94,6 +94,9 @@ func checksum(body []byte) []byte {
 	return sum[:checksumBytes]
 }
 
+// WellKnownPath is where a swarm's web site offers its public invite.
+const WellKnownPath = "/.well-known/kestrel"
+
 // ParseInvite parses an invite in either of the forms that Invite.String and Invite.Link produce.
 // It ignores white space around the invite.
 func ParseInvite(text string) (Invite, error) {

@@ -30,10 +30,14 @@ var pastedInvite = regexp.MustCompile(`(?:^|[^\w-]|%2[Ff])(kestrel\d[\w\r\n-]{64
 // marks of quotation where it is wrapped. It may take in the words that follow.
 var quotedInvite = regexp.MustCompile(`[kK](estrel\d[\w\s>-]{64,})`)
 
+// addedMarks matches what such programs put within a long word: invisible places to break it, Markdown's backslashes, and
+// quoted-printable's sign at the end of a line.
+var addedMarks = regexp.MustCompile(`\p{Cf}|\\|(?m:=\r?$)`)
+
 // wholeInvite returns the invite in a text that quotedInvite matches. Its checksum shows where it ends.
 func wholeInvite(text string) (string, bool) {
 	const maxPieces, maxBytes = 256, 16 << 10
-	found := quotedInvite.FindStringSubmatch(text[:min(len(text), maxBytes)])
+	found := quotedInvite.FindStringSubmatch(addedMarks.ReplaceAllString(text[:min(len(text), maxBytes)], ""))
 	if found == nil {
 		return "", false
 	}

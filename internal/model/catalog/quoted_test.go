@@ -11,6 +11,7 @@ func TestAnInviteIsFoundAsMailAndChatProgramsLeaveIt(t *testing.T) {
 	for _, text := range []string{
 		clean + "\nSee you there", "> " + clean[:70] + "\r\n> " + clean[70:] + "\r\n> Thanks", clean[:40] + " " + clean[40:],
 		"_" + clean + "_", "__" + clean + "__", "K" + clean[1:],
+		clean[:4] + "\u200b" + clean[4:70] + "\u00ad" + clean[70:], clean[:40] + `\` + clean[40:], clean[:75] + "=\r\n" + clean[75:],
 	} {
 		if got, err := ParseInvite(text); err != nil || got.String() != clean || !IsInvite(text) {
 			t.Errorf("%q gives %v", text, err)
