@@ -3,8 +3,10 @@ package web
 import (
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -75,6 +77,8 @@ func (v volunteer) state(*http.Request) (any, error) {
 		Traffic:   v.traffic(),
 		Paths:     make(map[string]int),
 	}
+	// A model that embeds or reranks cannot chat.
+	s.Models = slices.DeleteFunc(s.Models, func(m catalog.Model) bool { return m.Facts.Purpose != gguf.Chat })
 	for _, n := range nodes {
 		s.add(n)
 	}

@@ -1,8 +1,11 @@
 // This module runs the chat: the list of conversations, the one that is open, and the reply that is in progress.
 
+import * as archive from "./archive.js";
+import * as attachments from "./attachments.js";
+import { alternatives, familyOf, listed } from "./branches.js";
 import * as conversations from "./conversations.js";
 import { render } from "./markdown.js";
-import { $, ask, button, copyButton, count, element } from "./page.js";
+import { $, ask, button, copyButton, count, element, plain, remember } from "./page.js";
 
 // events dispatches "change" when the model changes, and when a reply begins or ends.
 export const events = new EventTarget();
@@ -16,6 +19,10 @@ let replying = null;
 let current = null;
 // offered has the names of the models to choose from.
 let offered = { published: [], withdrawn: [] };
+// editing is { turn, text } while the user is changing a message that has been sent, and otherwise null.
+let editing = null;
+// family has the other branches of the open conversation.
+let family = [];
 // unsaved has the conversations that did not fit in the browser's storage, by their ids.
 const unsaved = new Map();
 // collecting has a promise for each reply that is being read in the background, by the reply's id.
@@ -37,15 +44,6 @@ function changed() {
 function rememberChoices() {
   remember("model", current.model ?? "");
   remember("settings", JSON.stringify(current.settings));
-}
-
-// remember keeps a text until the tab is closed, unless it is too long for the browser's storage.
-function remember(key, text) {
-  try {
-    sessionStorage.setItem(key, text);
-  } catch {
-    sessionStorage.removeItem(key);
-  }
 }
 
 // offer sets the models to choose from: those that are published, and the withdrawn ones that are still on this machine.
@@ -97,7 +95,7 @@ function open(conversation) {
 }
 
 // collect reads the rest of each reply that a conversation still lacks and the node may have, and saves it.
-// Another tab may be reading the same reply, so this one neither shows it as it comes nor can stop it.
+// Another tab may be reading the same reply, so this one cannot stop it.
 function collect(conversation) {
   for (const turn of conversation.turns) {
     if (turn.replyId && !isUnderWay(turn) && !lost.has(turn.replyId)) collecting.set(turn.replyId, collectReply(conversation.id, turn));
@@ -204,8 +202,14 @@ function save(conversation) {
   $("#unsaved").hidden = unsaved.size === 0;
 }
 
-function remove({ id }) {
-  if (confirm("Delete this conversation?")) forget(id);
+// everything returns every conversation, newest first, with those that did not fit in the browser's storage.
+const everything = () => [...[...unsaved.values()].reverse(), ...conversations.all().filter(({ id }) => !unsaved.has(id))];
+const latest = ({ id }) => unsaved.get(id) ?? conversations.load(id);
+
+function remove(conversation) {
+  const branches = everything().filter((other) => familyOf(other) === familyOf(conversation));
+  const question = branches.length > 1 ? `Delete this conversation, with all ${branches.length} of its branches?` : "Delete this conversation?";
+  if (confirm(question)) branches.forEach(({ id }) => forget(id));
 }
 
 // forget drops a conversation that the user has deleted, in this tab or another. It also removes what this tab may have saved since.
@@ -224,11 +228,15 @@ function forget(id) {
 }
 
 function showList() {
-  $("#conversations").replaceChildren(...conversations.all().map((saved) => {
+  const all = everything();
+  family = all.filter((other) => familyOf(other) === familyOf(current) && other.id !== current.id);
+  $("#export").disabled = all.length === 0;
+  $("#conversations").replaceChildren(...listed(all, $("#search").value).map((saved) => {
     const item = element("li");
-    const title = button(saved.turns[0].prompt.slice(0, 100), () => open(unsaved.get(saved.id) ?? conversations.load(saved.id)));
+    const [{ prompt, files }] = saved.turns;
+    const title = button(prompt.slice(0, 100) || files?.[0]?.name, () => open(latest(saved)));
     const cross = button("×", () => remove(saved));
-    title.ariaCurrent = saved.id === current.id;
+    title.ariaCurrent = familyOf(saved) === familyOf(current);
     cross.ariaLabel = cross.title = "Delete";
     item.append(title, cross);
     return item;
@@ -236,23 +244,30 @@ function showList() {
 }
 
 function showConversation() {
+  showList();
   $("#messages").replaceChildren(...current.turns.map((turn) => showTurn(turn, $("#turn").content.firstElementChild.cloneNode(true))));
   $("#messages").scrollTop = $("#messages").scrollHeight;
   showSend();
-  showList();
 }
 
 function showTurn(turn, item) {
   const live = turn === replying?.turn;
   item.ariaBusy = live;
-  $(".user", item).textContent = turn.prompt;
+  showPrompt(turn, item);
   const reply = live ? turn : conversations.kept(turn);
   $(".reasoning", item).hidden = !reply.reasoning;
   $(".reasoning summary", item).textContent = live && !turn.content ? "Thinking…" : "Reasoning";
   $(".reasoning div", item).textContent = reply.reasoning;
   $(".assistant", item).replaceChildren(render(reply.content));
   $(".error", item).textContent = turn.error ?? reply.error ?? "";
+  showButtons(turn, item);
+  return item;
+}
 
+// showButtons draws the line under a reply.
+function showButtons(turn, item) {
+  const live = turn === replying?.turn;
+  const reply = live ? turn : conversations.kept(turn);
   const notes = reply.tokens ? [count(reply.tokens, "token"), `${reply.tokensPerS.toFixed(1)} tokens/s`] : [];
   if (reply.cutShort && !live) notes.push(reply.tokens ? "reached the limit on tokens" : reply.replyId ? "unfinished" : "stopped");
   const mayStillCome = live || (reply.replyId && !lost.has(reply.replyId));
@@ -263,16 +278,70 @@ function showTurn(turn, item) {
   const footer = $("footer", item);
   footer.replaceChildren(element("span", notes.join(" · ")));
   if (reply.content && !live) footer.append(copyButton(reply.content));
-  const mayRetry = turn === current.turns.at(-1) && !replying && !collecting.has(turn.replyId);
-  if (mayRetry) footer.append(button("Retry", retry, "retry"));
-  return item;
+  const at = current.turns.indexOf(turn);
+  const isSettled = at >= 0 && !replying && !current.turns.slice(0, at + 1).some(isUnderWay);
+  if (isSettled) {
+    const again = turn === current.turns.at(-1) ? button("Retry", retry, "retry") : button("Retry", () => branch(turn, turn.prompt), "again");
+    footer.append(button("Edit", () => edit(turn), "edit"), again);
+  }
+  if (at >= 0) footer.append(...branchButtons(at));
+}
+
+// showPrompt draws a turn's message once, since drawing it again would close its files, and take the cursor from its editor.
+function showPrompt(turn, item) {
+  if (item.dataset.turn === turn.id) return;
+  item.dataset.turn = turn.id;
+  $(".user", item).textContent = turn.prompt;
+  $(".files", item).replaceChildren(...(turn.files ?? []).map(attachments.chip));
+  if (editing?.turn.id !== turn.id) return;
+  const form = $("#editor").content.firstElementChild.cloneNode(true);
+  const { text, cancel } = form.elements;
+  text.value = editing.text;
+  text.oninput = () => (editing.text = text.value);
+  cancel.onclick = () => edit(null);
+  text.onkeydown = (event) => {
+    if (event.key === "Escape") edit(null);
+    if (isSendKey(event)) form.requestSubmit();
+  };
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    if (tidied(text.value) || turn.files) branch(turn, tidied(text.value));
+  };
+  $(".user", item).hidden = true;
+  $(".user", item).after(form);
+}
+
+function edit(turn) {
+  const { scrollTop } = $("#messages");
+  editing = turn && { turn, text: turn.prompt };
+  showConversation();
+  $("#messages").scrollTop = scrollTop;
+  $(".editor textarea")?.focus();
+}
+
+// branch asks for a reply to a prompt in a turn's place. The conversation as it was stays, as another branch.
+function branch({ id, files }, prompt) {
+  const before = current.turns.slice(0, current.turns.findIndex((turn) => turn.id === id));
+  if (replying || before.some(isUnderWay) || !checkSettings()) return;
+  const turns = before.map((turn) => ({ ...conversations.kept(turn), id: turn.id, files: turn.files, replyId: undefined, earlier: undefined }));
+  editing = null;
+  show({ ...conversations.create(current.model, readSettings()), family: familyOf(current), branchedAt: Date.now(), turns });
+  converse({ id: conversations.newId(), prompt, files });
+}
+
+function branchButtons(at) {
+  const choices = alternatives(current, family, at);
+  const place = choices.indexOf(current);
+  if (choices.length < 2) return [];
+  const step = (sign, ariaLabel, to) => Object.assign(button(sign, () => open(latest(to) ?? current), "branch"), { ariaLabel, disabled: !to });
+  return [step("‹", "Earlier branch", choices[place - 1]), element("small", `${place + 1}/${choices.length}`), step("›", "Later branch", choices[place + 1])];
 }
 
 // showLastTurn redraws the last turn in place, and scrolls down with it unless the reader has scrolled up.
-function showLastTurn() {
+function showLastTurn(turn = current.turns.at(-1)) {
   const list = $("#messages");
   const following = list.scrollHeight - list.scrollTop - list.clientHeight < 40;
-  if (list.lastChild) showTurn(current.turns.at(-1), list.lastChild);
+  if (list.lastChild) showTurn(turn, list.lastChild);
   if (following) list.scrollTop = list.scrollHeight;
 }
 
@@ -312,8 +381,8 @@ function converse(turn) {
 function retry() {
   if (!checkSettings()) return;
   const last = current.turns.pop();
-  const { replyId, ...earlier } = conversations.kept(last);
-  converse({ id: last.id, attempt: (last.attempt ?? 0) + 1, prompt: last.prompt, earlier: earlier.content ? earlier : undefined });
+  const { replyId, files, ...earlier } = conversations.kept(last);
+  converse({ id: last.id, attempt: (last.attempt ?? 0) + 1, prompt: last.prompt, files: last.files, earlier: earlier.content ? earlier : undefined });
 }
 
 // follow streams the reply to a conversation's last turn, from its start. The node keeps computing a reply while the page
@@ -343,7 +412,7 @@ async function follow(conversation, method) {
         conversations.saveUnfinished(conversation.id, turn);
       });
       cancelAnimationFrame(frame);
-      if (conversation === current) frame = requestAnimationFrame(showLastTurn);
+      if (conversation === current) frame = requestAnimationFrame(() => showLastTurn());
     }
     delete turn.earlier;
   } catch (error) {
@@ -360,22 +429,37 @@ async function follow(conversation, method) {
   // If this fails, the node deletes the reply after two minutes.
   if (!mayGoOn) ask(path, { method: "DELETE", keepalive: true }).catch(() => {});
   showSend();
-  if (turn === current.turns.at(-1)) showLastTurn();
-  else showConversation();
   showList();
+  // Every turn gets its buttons back, and the reader keeps their place.
+  if (turn === current.turns.at(-1) && $("#messages").children.length === current.turns.length) {
+    current.turns.forEach((each, i) => showButtons(each, $("#messages").children[i]));
+    showLastTurn();
+  } else {
+    showConversation();
+  }
   changed();
+}
+
+// tidied keeps the indentation of a message's first line, since it matters in code.
+const tidied = (text) => text.trimEnd().replace(/^\s*\n/, "");
+
+// isSendKey returns whether a key in a message sends it, and if so keeps it out of the text.
+function isSendKey(event) {
+  const sends = event.key === "Enter" && !event.shiftKey && !event.isComposing;
+  if (sends) event.preventDefault();
+  return sends;
 }
 
 $("#compose").onsubmit = (event) => {
   event.preventDefault();
-  // The indentation of the first line stays, since it matters in code.
-  const prompt = $("#prompt").value.trimEnd().replace(/^\s*\n/, "");
+  const prompt = tidied($("#prompt").value);
+  const isReady = (prompt || !attachments.isEmpty()) && !attachments.isReading();
   if (isReplyingHere()) {
     replying.controller.abort();
-  } else if (prompt && checkSettings()) {
+  } else if (isReady && checkSettings()) {
     $("#prompt").value = "";
     sessionStorage.removeItem("draft");
-    converse({ id: conversations.newId(), prompt });
+    converse({ id: conversations.newId(), prompt, files: attachments.take() });
   }
 };
 
@@ -387,9 +471,7 @@ $("#send").onclick = (event) => {
 $("#elsewhere button").onclick = () => open(replying.conversation);
 
 $("#prompt").onkeydown = (event) => {
-  if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
-  event.preventDefault();
-  if (!replying) $("#send").click();
+  if (isSendKey(event) && !replying) $("#send").click();
 };
 
 // A message that has not been sent outlasts a reload.
@@ -399,6 +481,27 @@ $("#prompt").oninput = () => remember("draft", $("#prompt").value);
 $("#new").onclick = () => {
   openNew();
   $("#prompt").focus();
+};
+
+$("#search").oninput = showList;
+$("#export").onclick = () => archive.download(everything());
+$("#import").onclick = () => $("#import-file").click();
+
+$("#import-file").onchange = async ({ target: picker }) => {
+  try {
+    const imported = archive.parse(await picker.files[0].text());
+    // A conversation that is here already keeps its settings, and gains only the turns that it lacks.
+    for (const conversation of imported) {
+      const here = latest(conversation);
+      const lacked = conversation.turns.filter(({ id }) => !here?.turns.some((turn) => turn.id === id));
+      if (lacked.length > 0) save(here ? Object.assign(here, { turns: [...here.turns, ...lacked] }) : conversation);
+    }
+    $("#imported").textContent = `Imported ${count(listed(imported, "").length, "conversation")}.`;
+  } catch (error) {
+    $("#imported").textContent = plain(error);
+  }
+  picker.value = "";
+  showSaved();
 };
 
 $("#model").onchange = () => {
@@ -417,8 +520,16 @@ addEventListener("pagehide", () => replying && save(replying.conversation));
 addEventListener("storage", (event) => {
   const deleted = conversations.deletedBy(event);
   if (deleted) forget(deleted);
-  else if (!conversations.isAboutUnfinished(event)) showSaved();
+  else if (conversations.isAboutUnfinished(event)) showOtherTabsReply();
+  else showSaved();
 });
+
+// showOtherTabsReply shows the words that another tab has saved so far of the open conversation's last reply.
+function showOtherTabsReply() {
+  const { replyId } = current.turns.at(-1) ?? {};
+  const growing = collecting.has(replyId) && conversations.load(current.id)?.turns.at(-1);
+  if (growing?.replyId === replyId && replyId) showLastTurn(growing);
+}
 
 // A tab that has been reloaded goes on with its own reply.
 const reopened = conversations.load(sessionStorage.getItem("open"));

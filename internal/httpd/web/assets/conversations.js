@@ -1,8 +1,8 @@
 // This module keeps conversations in this browser's localStorage, and nowhere else. Each has its own key, and saving one
 // merges it with what is stored, so that two tabs do not overwrite each other's turns.
 //
-// A conversation is { id, model, settings, turns, savedAt }, and a turn is
-// { id, attempt, prompt, content, reasoning, tokens, tokensPerS, cutShort, error, version, replyId, waiting, earlier }.
+// A conversation is { id, family, branchedAt, model, settings, turns, savedAt }, and a turn is
+// { id, attempt, prompt, files, content, reasoning, tokens, tokensPerS, cutShort, error, version, replyId, waiting, earlier }.
 // A turn has a replyId until its reply has ended. It is waiting while an earlier reply keeps its own from being asked for.
 // Each Retry is a new attempt, which keeps the turn as it was in earlier until it has a whole reply of its own.
 //
@@ -23,7 +23,7 @@ export function load(id) {
   const unfinished = loadUnfinished(id);
   conversation?.turns.forEach((turn, i, turns) => {
     turn.id ??= String(i); // Earlier versions gave turns no ids.
-    if (unfinished && continues(unfinished, turn)) turns[i] = { ...unfinished, prompt: turn.prompt, earlier: turn.earlier };
+    if (unfinished && continues(unfinished, turn)) turns[i] = { ...unfinished, prompt: turn.prompt, files: turn.files, earlier: turn.earlier };
   });
   return conversation;
 }
@@ -99,7 +99,7 @@ export function save(conversation, live) {
 
 // saveUnfinished stores the reply that a turn of a stored conversation has so far, if there is room. It only ever adds words,
 // since a reply that is resumed comes again from its start.
-export function saveUnfinished(id, { prompt, earlier, ...reply }) {
+export function saveUnfinished(id, { prompt, files, earlier, ...reply }) {
   const stored = loadUnfinished(id);
   const addsWords = !stored || continues(reply, stored);
   if (!addsWords || localStorage.getItem(prefix + id) === null) return;
@@ -123,20 +123,29 @@ export function all() {
   return ids.map(load).sort((a, b) => b.savedAt - a.savedAt);
 }
 
+// message returns what the model gets of the user's part of a turn. Each file is fenced by more backquotes than it has in a row.
+function message({ prompt, files = [] }) {
+  const fenced = files.map(({ name, text }) => {
+    const fence = "`".repeat((text.match(/`{3,}/g) ?? []).reduce((longest, run) => Math.max(longest, run.length + 1), 3));
+    return `File: ${name}\n${fence}\n${text.replace(/\r?\n$/, "")}\n${fence}`;
+  });
+  return [...fenced, prompt].filter(Boolean).join("\n\n");
+}
+
 // request returns the body of the chat completion that asks for the last turn's reply. It leaves out earlier turns that got
 // no answer.
 export function request({ model, settings, turns }) {
   const { system, reasoning_effort, ...numbers } = settings;
   const messages = system ? [{ role: "system", content: system }] : [];
   let asked = model;
-  for (const turn of turns.slice(0, -1).map(kept)) {
-    if (isLeftOut(turn)) continue;
-    const { prompt, content, version } = turn;
-    messages.push({ role: "user", content: prompt }, { role: "assistant", content });
+  for (const turn of turns.slice(0, -1)) {
+    if (isLeftOut(kept(turn))) continue;
+    const { content, version } = kept(turn);
+    messages.push({ role: "user", content: message(turn) }, { role: "assistant", content });
     // NAME~VERSION keeps the conversation on the version of the model that has answered it so far.
     if (version?.version.startsWith(`${model}@`)) asked = version.version.replace("@", "~");
   }
-  messages.push({ role: "user", content: turns.at(-1).prompt });
+  messages.push({ role: "user", content: message(turns.at(-1)) });
   const given = Object.entries(numbers).filter(([, value]) => value !== "").map(([name, value]) => [name, Number(value)]);
   return { model: asked, messages, reasoning_effort, ...Object.fromEntries(given), stream: true, stream_options: { include_usage: true } };
 }

@@ -2,19 +2,48 @@
 
 import { ask, byId, plain } from "./page.js";
 
-/**
- * act sends a request, and shows any refusal in the element with the given id.
- * @param {string} id
- * @param {() => Promise<unknown>} request
- */
-async function act(id, request) {
-  byId(id).textContent = "";
-  try {
-    await request();
-  } catch (error) {
-    byId(id).textContent = plain(error);
-    byId(id).scrollIntoView({ block: "nearest" });
+// restartMs is how long after a start has been accepted the node may take to come back as a donor.
+const restartMs = 60_000;
+let startingUntil = 0;
+
+const isStarting = () => performance.now() < startingUntil;
+
+/** @param {number} ms is how much longer a donor is expected to appear. */
+function expectDonor(ms) {
+  startingUntil = performance.now() + ms;
+  byId("donate-starting").hidden = !isStarting();
+  if (isStarting()) {
+    byId("donate").hidden = true;
+    document.body.dataset.absence = "Kestrel is restarting, to donate";
+  } else {
+    delete document.body.dataset.absence;
   }
+}
+
+/** @param {unknown} error */
+function showRefusal(error) {
+  byId("donate-refusal").textContent = plain(error);
+  byId("donate-refusal").scrollIntoView({ block: "nearest" });
+}
+
+/** @param {string} size */
+async function start(size) {
+  showRefusal("");
+  expectDonor(Infinity);
+  try {
+    await ask("ui/donation", { method: "POST", body: new URLSearchParams({ size }) });
+  } catch (error) {
+    // The restart may cut the connection before the answer has come.
+    if (!(error instanceof TypeError)) {
+      expectDonor(0);
+      byId("donate").hidden = false;
+      byId("donate-size").focus();
+      showRefusal(error);
+      return;
+    }
+  }
+  expectDonor(restartMs);
+  setTimeout(() => isStarting() || expectDonor(0), restartMs + 1);
 }
 
 /**
@@ -25,7 +54,8 @@ async function act(id, request) {
  */
 export function showDonation(donor, isLeaving, unservedBytes) {
   const isDonating = donor !== null && !isLeaving;
-  byId("donate").hidden = isDonating;
+  if (isDonating) expectDonor(0);
+  byId("donate").hidden = isDonating || isStarting();
   byId("leave").hidden = !isDonating && unservedBytes === 0;
   byId("leaving").hidden = !isLeaving;
   byId("leaving").textContent = donor?.slices
@@ -34,11 +64,12 @@ export function showDonation(donor, isLeaving, unservedBytes) {
   byId("donate").onsubmit = (event) => {
     event.preventDefault();
     const size = /** @type {HTMLInputElement} */ (byId("donate-size")).value.trim();
-    act("donate-refusal", () => ask("ui/donation", { method: "POST", body: new URLSearchParams({ size }) }));
+    start(size);
   };
   byId("leave").onclick = () => {
     if (confirm("Stop donating, and delete the copies that this machine keeps for the swarm?")) {
-      act("donate-refusal", () => ask("ui/donation", { method: "DELETE" }));
+      showRefusal("");
+      ask("ui/donation", { method: "DELETE" }).catch(showRefusal);
     }
   };
 }

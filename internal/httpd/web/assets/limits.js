@@ -42,11 +42,15 @@ async function change(name, value) {
   return !refusal;
 }
 
+// changes counts the changes to the form, so that only the last can be called saved.
+let changes = 0;
+
 form.onchange = async ({ target: field }) => {
+  const mine = ++changes;
   $("#saved").textContent = "";
   const taken = await change(field.name, field.value.trim());
   field.ariaInvalid = taken ? null : "true";
-  if (!taken) return;
+  if (!taken || mine !== changes) return;
   $("#saved").textContent = "Saved, and in force now.";
   $("#saved").scrollIntoView({ block: "nearest" });
 };

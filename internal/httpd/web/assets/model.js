@@ -240,7 +240,7 @@ function drawIdle(model, grid) {
   const { bytesPerS } = machine;
   const leftBytes = model.bytes - grid.local_bytes;
   const timeLeft = bytesPerS > 0 ? ` About ${duration(leftBytes / bytesPerS)} left, at ${bytes(bytesPerS)}/s.` : "";
-  const whole = grid.idle_goal === "whole";
+  const isFetchingAll = grid.idle_goal === "whole" || grid.idle_goal === "fill";
   const doing = {
     "": "",
     likely: "Fetching what your next message is likely to need.",
@@ -249,6 +249,6 @@ function drawIdle(model, grid) {
   };
   byId("idle").hidden = grid.local_slices === model.slices;
   byId("idle-state").textContent = selected.idleRefusal || doing[grid.idle_goal];
-  byId("idle-toggle").textContent = whole ? "Stop" : `Fetch the other ${bytes(leftBytes)} in the background`;
-  byId("idle-toggle").onclick = () => setIdleGoal(whole ? "" : "whole");
+  byId("idle-toggle").textContent = isFetchingAll ? "Stop" : `Fetch the other ${bytes(leftBytes)} in the background`;
+  byId("idle-toggle").onclick = () => setIdleGoal(isFetchingAll ? "" : "whole");
 }

@@ -9,6 +9,15 @@ export const byId = (id) => document.getElementById(id);
 // plain returns a message or an error from the node, without the backquotes that mark commands in a terminal.
 export const plain = (message) => (message.message ?? message).replaceAll("`", "");
 
+// remember keeps a text until the tab is closed, unless it is too long for the browser's storage.
+export function remember(key, text) {
+  try {
+    sessionStorage.setItem(key, text);
+  } catch {
+    sessionStorage.removeItem(key);
+  }
+}
+
 export function element(tag, text = "", className = "") {
   return Object.assign(document.createElement(tag), { textContent: text, className });
 }
@@ -71,7 +80,8 @@ export function poll(refresh, restMs) {
       try {
         if (!document.hidden) await refresh();
       } catch (error) {
-        showLink(error instanceof TypeError ? "Kestrel is not running" : error.message, false);
+        showLink(error instanceof TypeError ? document.body.dataset.absence ?? "Kestrel is not running" : error.message, false);
+        document.body.classList.toggle("stale", error instanceof TypeError);
       }
       await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, restMs()))]);
     }
@@ -80,6 +90,7 @@ export function poll(refresh, restMs) {
 }
 
 export function showLink(text, healthy) {
+  document.body.classList.remove("stale");
   $("#link").textContent = text;
   $("#link").classList.toggle("trouble", !healthy);
 }

@@ -32,6 +32,9 @@ async function refresh() {
   for (const [name, slices] of Object.entries(status.ready ? unseeded : {})) {
     problems.push(`No seed offers ${count(slices, "slice")} of ${name}. Check that the seed is running, and has the model's files or can reach its web server.`);
   }
+  if (isShortOfUpload(status.claims)) {
+    problems.push("The swarm is short of upload, and chats are late. Raise the seed's limit, or find donors with room for the models in use.");
+  }
   $("#problems").replaceChildren(...problems.map((problem) => element("p", problem.replaceAll("`", ""), "error")));
   if (!status.ready) showLink("Catching up with the swarm: these counts are still too low", false);
   else if (problems.length > 0) showLink(`${count(problems.length, "problem")} · catalogue version ${status.catalog_version}`, false);
@@ -76,8 +79,18 @@ function showTotals(status) {
   if (lack.bytes > 0) showFigure("lack", bytes(lack.bytes), remedy);
   else showFigure("lack", "–", status.ready ? "donors give enough" : "not known yet");
   showFigure("risk", status.ready ? number(sum(status.models, "at_risk")) : "–", "with fewer than 3 copies");
-  showFigure("orders", number(status.orders), status.at_rest ? "donors have nothing left to copy" : "onto donors' disks");
+  showFigure("orders", number(status.orders), status.at_rest ? restingReason(status) : "onto donors' disks");
 }
+
+function restingReason(status) {
+  if (sum(status.models, "at_risk") === 0) return "donors have nothing left to copy";
+  return status.lack.bytes > 0 ? "donors have no room for the rest" : "no donor can take the slices that are at risk";
+}
+
+// A launch is short of upload if chats are this late while this share of it is in use.
+const shortLateMs = 5000;
+const shortShare = 0.8;
+const isShortOfUpload = (claims) => claims.median_late_ms >= shortLateMs && claims.sent_bytes_per_s >= shortShare * claims.up_bytes_per_s && claims.up_bytes_per_s > 0;
 
 function showClaims(claims) {
   const seconds = (ms) => `${number(Math.round(ms / 1000))} s`;

@@ -29,6 +29,10 @@ function showSelected() {
   $("#progress").hidden = !chat.isAwaitingReply();
 }
 
+// The page for joining leaves a notice for this one.
+$("#notice").textContent = sessionStorage.getItem("notice");
+sessionStorage.removeItem("notice");
+
 showSelected();
 chat.events.addEventListener("change", () => {
   showSelected();
@@ -39,6 +43,16 @@ limits.events.addEventListener("change", () => {
   refreshStateNow();
 });
 $("#prompt").addEventListener("input", model.prefetch);
+
+// On a laptop, these parts of the page begin out of sight.
+$("#to-donate").onclick = () => {
+  $("#giving").scrollIntoView({ block: "end" });
+  $("#donate-size").focus();
+};
+$("#to-limits").onclick = () => {
+  $("#limits").open = true;
+  $("#limits").scrollIntoView({ block: "end" });
+};
 
 async function refreshState() {
   const state = await get("ui/state");

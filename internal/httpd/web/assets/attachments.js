@@ -1,0 +1,103 @@
+// This module keeps the text files that are attached to the message being written.
+
+import { button, byId, bytes, element, plain, remember } from "./page.js";
+
+/** @typedef {import("./branches.js").Attachment} Attachment */
+
+// maxBytes limits one message's files together. It is more than most models' contexts hold, and a browser stores little more.
+const maxBytes = 2_000_000;
+
+/** @type {Attachment[]} */
+let attached = JSON.parse(sessionStorage.getItem("files") ?? "[]");
+let reading = 0;
+
+/** isReading returns whether a file is still being read, which a message that was sent now would lack. */
+export const isReading = () => reading > 0;
+export const isEmpty = () => attached.length === 0;
+
+/** take returns the files, or undefined if there are none, and begins a new message. */
+export function take() {
+  const files = isEmpty() ? undefined : attached;
+  show([]);
+  return files;
+}
+
+/**
+ * chip returns an element that names a file, and opens to show its text.
+ * @param {Attachment} file
+ */
+export function chip({ name, text }) {
+  const details = element("details", "", "file");
+  details.append(element("summary", name));
+  details.addEventListener("toggle", () => details.append(element("pre", text)), { once: true });
+  return details;
+}
+
+/** @param {Attachment[]} files */
+function show(files) {
+  attached = files;
+  remember("files", JSON.stringify(files));
+  byId("attached").replaceChildren(...files.map((file) => {
+    const item = element("li", file.name);
+    item.append(Object.assign(button("×", () => show(attached.filter((other) => other !== file))), { ariaLabel: `Remove ${file.name}` }));
+    return item;
+  }));
+}
+
+/**
+ * decode returns a file's text. Windows may save text in UTF-16, with a mark at its start.
+ * @param {Uint8Array} data
+ */
+function decode(data) {
+  const marked = { "255,254": "utf-16le", "254,255": "utf-16be" }[data.slice(0, 2).join()];
+  let text;
+  try {
+    text = new TextDecoder(marked ?? "utf-8", { fatal: true }).decode(data);
+  } catch {
+    throw new Error("It is not text in UTF-8 or UTF-16. Only such files can be attached, and no pictures or PDFs.");
+  }
+  if (text.includes("\0") || text.startsWith("%PDF-")) throw new Error("Only text files can be attached, and no pictures or PDFs.");
+  return text;
+}
+
+/** @param {File[]} files */
+async function attach(files) {
+  const refusals = [];
+  reading++;
+  for (const file of files) {
+    try {
+      const total = attached.reduce((sum, { text }) => sum + text.length, file.size);
+      if (total > maxBytes) throw new Error(`A message's files may have ${bytes(maxBytes)} together.`);
+      const text = decode(new Uint8Array(await file.arrayBuffer()));
+      show([...attached, { name: file.name, text }]);
+    } catch (error) {
+      refusals.push(`${file.name} is not attached. ${plain(error)}`);
+    }
+  }
+  reading--;
+  byId("attach-refusal").textContent = refusals.join(" ");
+}
+
+const picker = /** @type {HTMLInputElement} */ (byId("attach-files"));
+byId("attach").onclick = () => picker.click();
+picker.onchange = () => {
+  attach(Array.from(picker.files ?? []));
+  picker.value = "";
+};
+
+/**
+ * @param {Event} event
+ * @param {DataTransfer | null} data
+ */
+function attachFrom(event, data) {
+  // A spreadsheet copies its cells as text, and as a picture too.
+  if (!data?.files.length || (event.type === "paste" && data.types.includes("text/plain"))) return;
+  event.preventDefault();
+  attach(Array.from(data.files));
+}
+
+byId("chat").addEventListener("dragover", (event) => event.dataTransfer?.types.includes("Files") && event.preventDefault());
+byId("chat").ondrop = (event) => attachFrom(event, event.dataTransfer);
+byId("prompt").onpaste = (event) => attachFrom(event, event.clipboardData);
+byId("compose").addEventListener("submit", () => (byId("attach-refusal").textContent = ""));
+show(attached);
