@@ -1,7 +1,7 @@
 # Drafting ahead while the engine waits
 
 **Decision.** When a token of a reply needs an expert that is not on the disk, llama.cpp runs on without it, through that token and up to four more, and what they pick is fetched.
-We call that a *draft*. It is then taken back, so it cannot change a reply. Prompts get no drafts. This stands, but it rests on the recall of a small model.
+We call that a *draft*. It is then taken back, so it cannot change a reply. Prompts get no drafts. This stands, but it rests on the recall of a small model, and of [Granite](trained-models.md#a-drafts-recall).
 
 ## The problem
 

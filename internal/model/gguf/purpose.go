@@ -27,12 +27,14 @@ const TokenEmbeddings = "token_embd.weight"
 
 // PoolingOf returns how a model pools. llama.cpp's converter states none for some rerankers, but those have a classifier.
 func PoolingOf(metadata Metadata, tensors []Tensor) Pooling {
+	architecture, _ := metadata.String(KeyArchitecture)
+	if stated, _ := metadata.Int(architecture + ".pooling_type"); stated > 0 {
+		return Pooling(stated)
+	}
 	if slices.ContainsFunc(tensors, func(t Tensor) bool { return t.Name == "cls.weight" || t.Name == "cls.output.weight" }) {
 		return RankPooling
 	}
-	architecture, _ := metadata.String(KeyArchitecture)
-	stated, _ := metadata.Int(architecture + ".pooling_type")
-	return Pooling(max(stated, 0))
+	return NoPooling
 }
 
 // Purpose returns the purpose of a model that pools in this way.

@@ -1,0 +1,58 @@
+# The first models that others trained
+
+**Decision.** Granite 3.1 1B-A400M is the trained model of the tests and of the README's figures. The forecast of a first chat's download now depends on how many of its experts a token uses. This stands.
+
+## The problem
+
+Every figure for a real model came from random weights, from our own model of 8 MB, or from recorded routing. No real vocabulary had been run.
+
+Granite has 24 layers of 32 experts, of which a token uses 8. In Q8_0 it has 1.4 GB, and a tenth of that is dense. It is the smallest trained mixture of experts that we could get.
+`scripts/install-trained-models.sh` converts it with llama.cpp's own converter.
+
+## What agreed
+
+It ran unchanged. Through a swarm it gives the whole file's reply. Its tokens, and the lengths of its prompts, are those of Python's transformers, and its short greedy replies are llama-server's.
+The Python packages of OpenAI, Anthropic and Ollama all drive it. `TestTrainedModels` keeps checking that. Tools are refused, since [its template never shows a call](learning-a-templates-markup.md#what-is-still-refused).
+
+## The share of experts that a prompt needs
+
+    go test -run '^$' -bench 'ThatAPromptNeeds|DraftsOfA' -benchtime 1x ./internal/engine/llama
+
+| model | a token uses | 30 tokens | 300 | 3,000 | forecast for 30: before | now |
+|---|---|--:|--:|--:|--:|--:|
+| Granite 3.1, on three texts | 8 of 32 | 86 to 92% | 96% | 98% | 33% | 96% |
+| OLMoE, recorded | 8 of 64 | 76% | 95% | | 33% | 80% |
+| DeepSeek V2 Lite, recorded | 6 of 64 | 76 to 81% | 99% | | 33% | 70% |
+| Kimi Linear, recorded | 8 of 256 | 32% | 76% | | 33% | 33% |
+
+**We had taken "a third" for a fact about trained models, and it is a fact about 8 of 256.** `kestrel show` foretold 562 MB before Granite's first token, where it takes about 1.3 GB.
+Scaling the old curve's exponent by the fraction that a token uses is within ten points of all four at 30 tokens. At 150 it foretells too much for those with few experts: 98% for OLMoE's 90%.
+The curve `1 - (1 - fraction)^(tokens^0.6)` is exact for one token, but was up to 28 points too low at 30.
+
+## A draft's recall
+
+Six replies of 100 tokens began with no experts, and no expert arrived before it was awaited.
+
+| prompt | experts that were new to the replies | guessed by a draft | guesses that were used |
+|---|--:|--:|--:|
+| three words | 1,504 | 93% | 91% |
+| a paragraph | 151 | 66% | 100% |
+
+The expert that starts a draft counts as not guessed. After a paragraph, a token seldom lacks more than that one, which is why the second share is lower.
+This agrees with [the small model that we trained](drafting-ahead.md). Leaving out one of 192 picks may matter more in a larger model, which nobody has measured.
+
+## Against downloading first
+
+    sudo go test -run '^$' -bench 'ATrainedModelsFirstReply/seed/(download|both)' -benchtime 1x ./test
+
+These are the seconds for a reply of 260 tokens on an empty disk, with real packets from one seed, in three alternating runs. Three cores ran the seed, the links and the engine's three threads.
+
+| link | Kestrel: first token | whole reply | downloading first: first token | whole reply |
+|---|---|---|---|---|
+| 300 Mbit/s | 45.0, 43.6, 42.9 | 55.8, 54.1, 53.8 | **39.4, 39.2, 39.2** | **46.1, 44.7, 44.6** |
+| 1,000 Mbit/s | **19.4, 21.2, 21.8** | **29.4, 31.3, 32.8** | 26.6, 26.7, 27.0 | 32.9, 32.6, 34.3 |
+
+**With such a model, a plain download wins wherever it fills the link.** It did not fill the gigabit, over one connection. An earlier round, which shared its cores with tests, took 90 and 77 s with Kestrel, and 53 and 34 without.
+
+At 300 Mbit/s, the bytes of the first token take about 35 s. The rest is probably the link standing idle at each of 24 layers, since [the fill](filling-the-link.md) waits for the reply's second token.
+That page took the gaps in a prompt for few and short. A fill during prompts, where the forecast says that nearly all experts are needed, has not been tried.
