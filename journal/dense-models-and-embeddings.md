@@ -17,6 +17,8 @@
 Dense weights are copied into memory, and not mapped, since a mapped file could change after it was verified. So a dense model must fit in RAM or on the GPU, where llama.cpp would page it from the disk at seconds for a token.
 Nor are the weights repacked, since they must be [written back from memory](what-memory-hides.md).
 
+Lifting the refusal also let in kinds of model that it had kept out by chance. Flan-T5 was published, and then aborted llama.cpp at every chat. `publish` and the loader now refuse whatever neither pools nor continues a text token by token.
+
 ## The request
 
 A method of its own on the chatter would have repeated the choice of a version, the waiting, the room on the disk and the saving. So `Request.Texts` goes through `Chat`, and each text gives one piece.

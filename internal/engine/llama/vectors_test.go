@@ -88,3 +88,16 @@ func TestAModelRefusesWhatItIsNotForBeforeAnyFetch(t *testing.T) {
 		}
 	}
 }
+
+func TestAModelThatNeitherPoolsNorContinuesATextIsRefused(t *testing.T) {
+	t.Parallel()
+	path := llamatest.Model{Arch: llamatest.Mixtral, Dense: true, Metadata: gguf.Metadata{{Key: "llama.attention.causal", Value: false}}}.Write(t)
+	w := openWeights(t, path)
+	for _, err := range []error{
+		llama.Check(t.Context(), onCPU(t), w.files), w.engine(t, onCPU(t)).Load(t.Context()), closing(t, llama.NewFile(onCPU(t), path)).Load(t.Context()),
+	} {
+		if err == nil || !strings.Contains(err.Error(), "an encoder or a diffusion model") {
+			t.Errorf("got %v", err)
+		}
+	}
+}

@@ -39,7 +39,23 @@ func (m *model) checkHeader(raw []byte) error {
 	if _, err := m.declare(header, p); err != nil {
 		return engine.Refuse("llama.cpp can load it only from a whole file: %v", err)
 	}
-	return nil
+	return m.checkKind(header.Metadata, gguf.PoolingOf(header.Metadata, header.Tensors))
+}
+
+// checkKind refuses a loaded model that neither computes vectors nor continues a text token by token. llama.cpp would abort on
+// some of those, and give nonsense with others.
+func (m *model) checkKind(metadata gguf.Metadata, pooling gguf.Pooling) error {
+	continuesText := isCausal(metadata) && !m.hasEncoder(m.handle) && !m.isDiffusion(m.handle)
+	if continuesText || pooling != gguf.NoPooling {
+		return nil
+	}
+	return engine.Refuse("this is an encoder or a diffusion model, and its file states no pooling_type for embeddings; Kestrel cannot run it")
+}
+
+// isCausal reports whether each of a model's tokens attends only to those before it.
+func isCausal(metadata gguf.Metadata) bool {
+	arch, _ := metadata.String(gguf.KeyArchitecture)
+	return metadata.Value(arch+".attention.causal") != false
 }
 
 // onCPU returns llama.cpp's parameters for loading a model as it is, with no GPU.

@@ -24,12 +24,11 @@ const spareTokens = 64
 // token's state, can take a text in several batches.
 func (m *model) planVectors() {
 	arch, _ := m.metadata.String(gguf.KeyArchitecture)
-	isCausal := m.metadata.Value(arch+".attention.causal") != false
 	usesLast := m.pooling == gguf.LastPooling || m.pooling == gguf.RankPooling
 	trained, _ := m.metadata.Int(arch + ".context_length")
 	m.contextTokens = vectorsContext(m.contextTokens, int(trained), m.Settings)
 	m.batchTokens = m.contextTokens
-	if isCausal && usesLast {
+	if isCausal(m.metadata) && usesLast {
 		m.batchTokens = min(smallBatchTokens, m.contextTokens)
 	}
 }
