@@ -21,9 +21,6 @@ const (
 	// SendBuffer is how much data, in time at the connection's rate, may still be queued when a write returns.
 	SendBuffer = 20 * time.Millisecond
 
-	// EmulatedSendBuffer takes the place of SendBuffer on links that are not calibrated.
-	EmulatedSendBuffer = 100 * time.Millisecond
-
 	// ColdAfter is the pause after which a connection has to ramp up again.
 	ColdAfter = 2 * time.Second
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
+	"github.com/kestrel-commons/kestrel/lab/sim"
 )
 
 // spreading has no chats. Its seed needs 100 s to send the model once, and stops at 200 s.
@@ -42,7 +43,7 @@ func TestAModelLeavesItsSeedOnceAndWithoutAPause(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			seedMbit := float64(c.slices) * 21 * 8 / 100
-			r := run(t, exactRates(), launch, fmt.Sprintf(spreading, c.slices-1, seedMbit, c.donors, c.links))
+			r := run(t, sim.DefaultOptions(), launch, fmt.Sprintf(spreading, c.slices-1, seedMbit, c.donors, c.links))
 			t.Log(r.SpreadS)
 			late := func(copies int, limitS float64) bool {
 				return limitS > 0 && (len(r.SpreadS) < copies || r.SpreadS[copies-1] > limitS)
@@ -74,7 +75,7 @@ events:
 
 func TestDonorsPassAModelOnInProportionToTheirUplinks(t *testing.T) {
 	t.Parallel()
-	r := run(t, exactRates(), launch, uneven)
+	r := run(t, sim.DefaultOptions(), launch, uneven)
 	t.Log(r.SpreadS)
 	if len(r.SpreadS) < wire.Floor || r.SpreadS[0] > 110 || r.SpreadS[wire.Floor-1] > 150 {
 		t.Errorf("every slice had one copy, two and three after %v simulated seconds, and the seed needs 100", r.SpreadS)
@@ -84,7 +85,7 @@ func TestDonorsPassAModelOnInProportionToTheirUplinks(t *testing.T) {
 func TestTwoDonorsThatCopyFromOneHolderTrade(t *testing.T) {
 	t.Parallel()
 	// The seed sends 30 slices in 100 s. A holder needs 17 s to send one, and the last two copies come through one holder.
-	r := run(t, exactRates(), launch, fmt.Sprintf(spreading, 29, 50.4, 100, "{down: 100, up: 10, delay_ms: 8}"))
+	r := run(t, sim.DefaultOptions(), launch, fmt.Sprintf(spreading, 29, 50.4, 100, "{down: 100, up: 10, delay_ms: 8}"))
 	t.Log(r.SpreadS)
 	if len(r.SpreadS) < wire.Floor || r.SpreadS[wire.Floor-1]-r.SpreadS[0] > 24 {
 		t.Errorf("every slice had one copy, two and three after %v s", r.SpreadS)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/lab/calibration"
@@ -40,16 +41,24 @@ func (h *host) claimLinks(end time.Duration) {
 			s.free = end
 		}
 		if s.free < end {
-			top := lower(s.up.bytesPerS, s.down.bytesPerS)
-			if h.w.links.calibrated {
-				top = lower(top, calibration.TopBytesPerS(s.warmBytes, 2*s.delay))
-			}
+			top := lower(lower(s.up.bytesPerS, s.down.bytesPerS), s.rampBytesPerS())
 			most := top * min(end-s.free, step).Seconds()
 			h.claims = append(h.claims, claim{socket: s, relay: s.relay, up: s.up, down: s.down, want: lower(s.queued, most), topBytesPerS: top})
 		}
 	}
 	clear(h.sending[len(sending):])
 	h.sending = sending
+	if n := h.process.node; n != nil && len(h.claims) > 1 {
+		h.takeTurns()
+	}
+}
+
+// rampBytesPerS is the most that a socket's congestion window lets it send.
+func (s *socket) rampBytesPerS() float64 {
+	if !s.owner.w.links.calibrated {
+		return math.Inf(1)
+	}
+	return calibration.TopBytesPerS(s.warmBytes, 2*s.delay)
 }
 
 // carry divides the links' capacity for the step that ends now among the sockets, and sends their bytes.
@@ -77,6 +86,7 @@ func (w *world) carry() {
 	used := l.sharer.share()
 	w.inParallel(len(used), minPortsPerCore, func(i int) {
 		p := used[i]
+		p.sharedAt = w.now
 		p.govern(w.now)
 		if p.sender != nil {
 			p.sender.transmit()
@@ -89,14 +99,10 @@ func (w *world) carry() {
 
 // transmit sends the bytes that the host's claims have got.
 func (h *host) transmit() {
-	sendBuffer := calibration.EmulatedSendBuffer
-	if h.w.links.calibrated {
-		sendBuffer = calibration.SendBuffer
-	}
 	for i := range h.claims {
 		c := &h.claims[i]
 		bytesPerS := lower(c.level/step.Seconds(), c.topBytesPerS)
 		c.socket.send(c.got, bytesPerS, h.w.now)
-		c.socket.admit(bytesPerS * sendBuffer.Seconds())
+		c.socket.admit(bytesPerS * calibration.SendBuffer.Seconds())
 	}
 }

@@ -31,6 +31,5 @@ func (f facts) Rates() schedule.LinkRates {
 		UpAllowedBytesPerS:    n.upRateFactor * n.up.governor.BytesPerS,
 		UpCapacityBytesPerS:   n.upRateFactor * n.up.governor.CapacityBytesPerS,
 		DownCapacityBytesPerS: n.down.governor.CapacityBytesPerS,
-		UpCarriedBytesPerS:    n.upRateFactor * n.up.governor.CarriedBytesPerS,
 	}
 }

@@ -11,11 +11,11 @@ import (
 
 const holderChunksPerS = 200
 
-// newHolder returns a node whose measured uplink carries some share of its capacity.
-func newHolder(carriedShare float64) *lone {
+// newHolder returns a node that has measured its uplink.
+func newHolder() *lone {
 	const rate = holderChunksPerS * loneChunkBytes
 	l := newLone()
-	l.governed = LinkRates{UpAllowedBytesPerS: rate, UpCapacityBytesPerS: rate, UpCarriedBytesPerS: carriedShare * rate}
+	l.governed = LinkRates{UpAllowedBytesPerS: rate, UpCapacityBytesPerS: rate}
 	l.At(l.clock)
 	return l
 }
@@ -34,7 +34,7 @@ func TestTheOnlyHolderFirstSendsWhatItHasNotPassedToAFastUplink(t *testing.T) {
 		"only a slow peer has them":    {1, 0, true},
 		"it does not pass them on yet": {holderChunksPerS, 4 * time.Second, true},
 	} {
-		l := newHolder(0)
+		l := newHolder()
 		head := wire.Ask{Chunks: manifest.ChunkRange(0, 4)}
 		l.request(l.addVolunteer(2, c.firstChunksPerS, 0), 0, head)
 		l.Act()
@@ -74,27 +74,6 @@ func TestOnlyARareMissGoesAheadOfOtherChats(t *testing.T) {
 	}
 }
 
-func TestOnlyAFullUplinkGivesWayToARareMiss(t *testing.T) {
-	for _, c := range []struct {
-		carriedShare     float64
-		isRare, givesWay bool
-	}{{1, true, true}, {1, false, false}, {0.9, true, false}} {
-		l := newHolder(c.carriedShare)
-		l.MinShare = 1e-6 // So that no batch is owed to its network.
-		all := manifest.ChunkRange(0, loneChunks)
-		l.request(l.addVolunteer(2, 1, 0), 20*time.Second, wire.Ask{Chunks: all, Relay: c.isRare})
-		for number := range byte(40) {
-			l.request(l.addVolunteer(3+number, 1, 0), 0, wire.Ask{Chunks: all})
-		}
-		for range 400 {
-			l.pass(5 * time.Millisecond)
-		}
-		if givesWay := l.uploaded < holderChunksPerS; givesWay != c.givesWay {
-			t.Errorf("%+v: %d chunks are released in two seconds", c, l.uploaded)
-		}
-	}
-}
-
 func TestAChatInACrowdKeepsDialsForUplinksWithRoom(t *testing.T) {
 	l := newLone()
 	for number := range byte(l.MeshSize) {
@@ -112,38 +91,13 @@ func TestAChatInACrowdKeepsDialsForUplinksWithRoom(t *testing.T) {
 
 func TestAFairlyBusyUplinkFetchesOnlyAFirstStockForOthers(t *testing.T) {
 	for _, hasStock := range []bool{false, true} {
-		l := newHolder(0.8)
+		l := newHolder()
 		l.upload.link.busy.add(l.now, 0.8)
 		if m := l.model(0); !hasStock {
 			clear(m.held)
 		}
 		if fetches := l.help.isWorthFetching(manifest.Ref{Index: 1}, votes{likely: l.SpreadWishes}); fetches == hasStock {
 			t.Errorf("it has a stock: %v, and fetches more: %v", hasStock, fetches)
-		}
-	}
-}
-
-func TestASeedPausesAfterScarceRepeatsOnlyIfACrowdFollowsTheLeader(t *testing.T) {
-	for name, c := range map[string]struct {
-		chatters, leaders byte
-		pauses            bool
-	}{
-		"a crowd follows":              {8, 1, true},
-		"the seed is the main uplink":  {2, 1, false},
-		"others need first copies too": {8, 3, false},
-	} {
-		l := newHolder(1)
-		u := l.upload
-		ask := wire.Ask{Chunks: manifest.ChunkRange(0, loneChunks)}
-		const bytes = loneChunks * loneChunkBytes
-		for number := range c.chatters {
-			if n := l.addVolunteer(2+number, holderChunksPerS, 1); number < c.leaders {
-				u.leaveRoom(n, &sentRecord{}, ask, bytes)
-			}
-		}
-		l.maintain()
-		if stretch := u.leaveRoom(l.byID[other], &sentRecord{sent: ask.Chunks}, ask, bytes); (stretch > 1) != c.pauses {
-			t.Errorf("%s, and a repeat takes %v times its duration", name, stretch)
 		}
 	}
 }

@@ -45,8 +45,6 @@ type node struct {
 	// onLAN means that no governor knows the uplink's rate.
 	onLAN     bool
 	noTracker bool
-	// carriedShare is how much of the uplink the governor says is in use.
-	carriedShare float64
 	// replaced means that the operator has replaced the model.
 	replaced bool
 	// noRoom means that the disk has no room for slices that are fetched for neighbours.
@@ -89,7 +87,7 @@ func (p *pipe) carry(now time.Time, chunks int) time.Time {
 func newNode(t testing.TB, self wire.Peer, seed uint64, noHelp bool) *node {
 	n := &node{t: t, self: self, now: time.Unix(1e9, 0), agenda: map[time.Time][]func(){}, uplink: pipe{chunksPerS: 20}}
 	n.Scheduler = schedule.New(schedule.Config{
-		Effects: n, Facts: n, Rand: rand.New(rand.NewPCG(seed, 0)), Tuning: schedule.DefaultTuning(), NoHelp: noHelp,
+		Effects: n, Facts: n, Transport: n, Rand: rand.New(rand.NewPCG(seed, 0)), Tuning: schedule.DefaultTuning(), NoHelp: noHelp,
 	}, n.now)
 	return n
 }
@@ -291,7 +289,7 @@ func (n *node) Rates() schedule.LinkRates {
 		return schedule.LinkRates{}
 	}
 	rate := float64(n.uplink.chunksPerS * chunkBytes)
-	return schedule.LinkRates{UpAllowedBytesPerS: rate, UpCapacityBytesPerS: rate, UpCarriedBytesPerS: n.carriedShare * rate}
+	return schedule.LinkRates{UpAllowedBytesPerS: rate, UpCapacityBytesPerS: rate}
 }
 
 func (n *node) Has(r manifest.Ref) bool {
@@ -319,3 +317,9 @@ func (n *node) IsSeed(id wire.PeerID) bool {
 	p := n.find(id)
 	return p != nil && p.Role == wire.Seed
 }
+
+// The methods that follow implement schedule.Transport. Every peer can take all that the uplink carries.
+
+func (n *node) RateTo(wire.PeerID) float64         { return n.Rates().UpAllowedBytesPerS }
+func (*node) Order(wire.PeerID, float64)           {}
+func (*node) Expect(wire.PeerID, float64, float64) {}

@@ -68,13 +68,12 @@ func TestANetworkThatReadsNothingIsSentOneChunkAtATime(t *testing.T) {
 	l.governed = LinkRates{UpAllowedBytesPerS: 1e9, UpCapacityBytesPerS: 1e9}
 	l.pass(time.Second)
 	link := &l.upload.link
-	link.retime()
 	const chunkBytes = manifest.DefaultChunkBytes
 	held := 0
 	for i := range byte(250) {
 		n := &neighbour{network: subnet(1), peer: wire.Peer{ID: wire.PeerID{2, i}}, requester: requester{maxBatch: 8}}
 		chunks := link.batchTo(n, chunkBytes)
-		link.add(n, sentBatch{chunks: chunks, bytes: float64(chunks * chunkBytes)}, 1)
+		link.add(n, sentBatch{chunks: chunks, bytes: float64(chunks * chunkBytes)})
 		held += chunks * chunkBytes
 	}
 	if held > maxUnwrittenBytes+250*chunkBytes {
@@ -239,11 +238,10 @@ func TestANetworkThatGoesOnReadingNothingIsSentNoMore(t *testing.T) {
 	l := newLone()
 	l.pass(time.Second)
 	link := &l.upload.link
-	link.retime()
 	held := 0
 	for range 1024 {
 		if n := (&neighbour{network: subnet(1)}); !l.upload.backedUp(n) {
-			link.add(n, sentBatch{chunks: 1, bytes: manifest.DefaultChunkBytes}, 1)
+			link.add(n, sentBatch{chunks: 1, bytes: manifest.DefaultChunkBytes})
 			held += manifest.DefaultChunkBytes
 		}
 	}

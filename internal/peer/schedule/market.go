@@ -1,10 +1,6 @@
 package schedule
 
-import (
-	"slices"
-
-	"github.com/kestrel-commons/kestrel/internal/wire"
-)
+import "slices"
 
 // Any chat is served at an idle uplink. To be served at a busy one, it needs the going rate, which is the urgency of the chats that
 // keep it busy. So a chat takes what it can from idle uplinks before it competes for the others (downlink.roomAt). And to a chat that
@@ -19,8 +15,6 @@ type market struct {
 	goingRateS float64
 	// crowded means that most of the neighbours' uplinks are busy. Only then is a fuller uplink worth a longer queue.
 	crowded bool
-	// chattersBytesPerS is the sum of the uplinks that the chatters among the neighbours advertise.
-	chattersBytesPerS float64
 	// quotes is the memory that reprice reuses.
 	quotes []float64
 }
@@ -28,12 +22,8 @@ type market struct {
 // reprice works out the going rate anew. If no neighbour has stated an urgency lately, it keeps the last one.
 func (m *market) reprice(now instant, neighbours []*neighbour, busyLoad float64) {
 	m.quotes = m.quotes[:0]
-	m.chattersBytesPerS = 0
 	busy := 0
 	for _, n := range neighbours {
-		if n.peer.Role == wire.Chatter {
-			m.chattersBytesPerS += n.uplink
-		}
 		if n.load > busyLoad {
 			busy++
 		}

@@ -64,7 +64,8 @@ func TestASlowSeedDoesNotBeginAChunkForEveryChat(t *testing.T) {
 	l := newLone()
 	l.role = wire.Seed
 	*l.upload = *newUploader(l.upload.state, l.upload.wants, l.upload.beforeUpload)
-	l.governed = LinkRates{UpAllowedBytesPerS: 2 * uplink, UpCapacityBytesPerS: 2 * uplink, UpCarriedBytesPerS: 2 * uplink}
+	l.governed = LinkRates{UpAllowedBytesPerS: 2 * uplink, UpCapacityBytesPerS: 2 * uplink}
+	l.Transport = &pacedLink{allowance: 100 * uplink, places: map[wire.PeerID]float64{}}
 	l.At(l.clock)
 	var chats []*neighbour
 	for number := range byte(40) {
@@ -88,7 +89,7 @@ func TestASlowSeedDoesNotBeginAChunkForEveryChat(t *testing.T) {
 				written = true
 			}
 		}
-		if inFlight := l.upload.link.unwritten; inFlight == 0 && !written || inFlight > 3 {
+		if inFlight := len(l.upload.link.writers); inFlight == 0 && !written || inFlight > 3 {
 			t.Fatalf("after %d s, %d batches are in flight", second, inFlight)
 		}
 	}

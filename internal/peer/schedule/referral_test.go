@@ -21,7 +21,7 @@ func TestASeedRefersNoChatToANetworkThatItThrottles(t *testing.T) {
 		"it claims to be an hour late":   {time.Hour, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := newHolder(0)
+			l := newHolder()
 			l.role = wire.Seed
 			*l.upload = *newUploader(l.upload.state, l.upload.wants, l.upload.beforeUpload)
 			idle := l.addVolunteer(2, 10*holderChunksPerS, 0)
