@@ -27,8 +27,7 @@ func (g *Governor) RateFrom(now time.Duration, p *Peer) float64 {
 		p.server.maxCarried = max(p.server.maxCarried, g.down.rateOver(time.Second, now))
 		return 0
 	}
-	p.told = g.allowance
-	return p.told
+	return g.tell(now, p)
 }
 
 // Timed notes that a server has just answered a request that was sent at the given time.

@@ -13,24 +13,23 @@ const (
 	startupQueue = 2 * time.Millisecond
 )
 
-// startupRates returns the rate that the last tick justifies for the uplink, and for each peer that sends to this node.
+// startupRates returns the rate that the last tick justifies for the uplink, and for the downlink.
 // Either may be zero.
-func (g *Governor) startupRates(now time.Duration, ups, downs []reading) (up, allowance float64) {
-	var acknowledged, received, senders float64
+func (g *Governor) startupRates(now time.Duration, ups, downs []reading) (up, down float64) {
+	var acknowledged, received float64
 	for _, p := range g.peers {
 		acknowledged += p.acks.delivered.latest
 		if p.in.busy() {
 			received += min(p.in.latest, p.told)
-			senders++
 		}
 	}
 	if len(ups) > 0 && !g.upLoss.heavy(now) {
 		up = g.up.startupRate(now, min(acknowledged, g.upRate()))
 	}
 	if len(downs) > 0 && !g.downLoss.heavy(now) {
-		allowance = g.down.startupRate(now, received) / max(senders, 1)
+		down = g.down.startupRate(now, received)
 	}
-	return up, allowance
+	return up, down
 }
 
 func (c *controller) startupRate(now time.Duration, delivered float64) float64 {

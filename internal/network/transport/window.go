@@ -37,6 +37,8 @@ const (
 // It must never run without the governor, which alone keeps it from flooding a link.
 type governedWindow struct {
 	bytesPerS atomic.Int64
+	// inFlightBytes counts the bytes that are neither acknowledged nor lost.
+	inFlightBytes atomic.Int64
 	// sent counts the packets known to be acknowledged or lost, and lost counts the lost ones.
 	sent, lost atomic.Uint32
 	// ackedBytes counts the bytes acknowledged since takeAcks was last called.
@@ -92,8 +94,9 @@ func (w *governedWindow) HasPacingBudget(now monotime.Time) bool           { ret
 func (w *governedWindow) TimeUntilSend(congestion.ByteCount) monotime.Time { return w.nextSend }
 
 func (w *governedWindow) OnPacketSent(
-	now monotime.Time, _ congestion.ByteCount, number congestion.PacketNumber, bytes congestion.ByteCount, elicitsAck bool,
+	now monotime.Time, inFlight congestion.ByteCount, number congestion.PacketNumber, bytes congestion.ByteCount, elicitsAck bool,
 ) {
+	w.inFlightBytes.Store(int64(inFlight))
 	if !elicitsAck {
 		return
 	}
@@ -117,6 +120,7 @@ func (w *governedWindow) OnCongestionEvent(_ congestion.PacketNumber, lostBytes,
 	if lostBytes > 0 {
 		w.sent.Add(1)
 		w.lost.Add(1)
+		w.inFlightBytes.Add(-int64(lostBytes))
 		w.crawl.lost(lostBytes)
 		w.jam.lost(lostBytes)
 	}
@@ -124,6 +128,7 @@ func (w *governedWindow) OnCongestionEvent(_ congestion.PacketNumber, lostBytes,
 
 func (w *governedWindow) OnPacketAcked(number congestion.PacketNumber, bytes, _ congestion.ByteCount, now monotime.Time) {
 	w.sent.Add(1)
+	w.inFlightBytes.Add(-int64(bytes))
 	w.crawl.acked(now, number, bytes)
 	w.jam.acked(now, bytes)
 	w.ackedBytes.Add(max(0, int64(bytes)-packetOverhead))
