@@ -1,0 +1,43 @@
+# The uplink is one queue, which drains only as the link does
+
+**Decision.** Each batch in the transport reserves the rate at which its connection may go. The scheduler releases another when those
+reservations leave room, and the governor serves the batches in that order. This stands. It replaced the upload clock, a seed's gaps
+for a leader, and giving way to a rare miss.
+
+## The problem
+
+On real packets, p99 excess was twice what the simulation foretold. The clock released batches at 0.98 of the governor's rate, which is
+4 to 5% above what weights get. The difference piled up in the transport, which shared the link equally and so lost the order of deadlines.
+
+## Options
+
+`flat-half` on virtual packets, p99 and mean excess in seconds. One run moves by about 2 s of p99.
+
+| | seed 171 | seed 172 |
+|---|--:|--:|
+| the clock (56a64e4b) | 34.4, 15.7 | 41.1, 18.5 |
+| the clock, stopped while the writers can fill the link; with allowances by debt | 21.9, 10.4 | 30.6, 13.3 |
+| **reservations and an ordered queue; with [grants](downlink-grants.md)** | **22.1, 10.3** | **26.5, 12.1** |
+
+With the stopped clock the uplinks carried 95% of their rate at the peak, and with the first version of the queue 98 to 99%.
+
+## What failed
+
+The first version was worse than the clock in a crowd, which 35 nodes did not show. These are simulated: `launch-small` at 0.4 of its size, for 60 s.
+
+| | p99 | uplinks that carried needed bytes | duplicates |
+|---|--:|--:|--:|
+| the clock, with exact rates | 19.5 | 92% | 0.3% |
+| the first version | 30.1 | 74% | 4.3% |
+| load counted whenever an ask waits for the link | 27.9 | 82% | 2.7% |
+| no second batch that keeps its connection's old place | 21.6 | 87% | 0.6% |
+| no overtaking by bulk | 21.0 | 88.5% | |
+| as it ships, with rates wrong by up to 10% | 20.3 | 89% | 0.5% |
+
+- **Letting any batch overtake one that is 5 s less urgent** made overtaking the norm, since bonuses for spreading differ by more.
+  The overtaken batches seemed lost, and were asked for twice. Now only a miss overtakes a chat, and any chat overtakes an extra copy.
+- **A connection's last rate is no stand-in for its allowance.** Two writers that share a full link each measure half of it, so they stay two.
+  Connections that no governor paces therefore keep a plain clock (`unpaced.go`).
+- **A writer at the back that took a whole burst whenever the link was free** cut the first writer to 0.23 of the link where it was allowed 0.4.
+  It now gets only the time that has gone unused.
+- Reserving only three quarters of the link changed nothing that the simulation could measure.
