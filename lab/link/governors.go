@@ -64,7 +64,6 @@ func (g *governors) publish(p pipe) {
 	direction := p % 2
 	n.allowedBytesPerS[direction].Store(int64(g.pipes[p].BytesPerS))
 	n.capacityBytesPerS[direction].Store(int64(g.pipes[p].CapacityBytesPerS))
-	n.carriedBytesPerS[direction].Store(int64(g.pipes[p].CarriedBytesPerS))
 }
 
 // Rates returns the rates of this node's governor, in bytes of weights as the node counts them.
@@ -76,6 +75,5 @@ func (e *Edge) Rates() network.Rates {
 		DownBytesPerS:         scaled(&n.allowedBytesPerS[down]),
 		UpCapacityBytesPerS:   scaled(&n.capacityBytesPerS[up]),
 		DownCapacityBytesPerS: scaled(&n.capacityBytesPerS[down]),
-		UpCarriedBytesPerS:    scaled(&n.carriedBytesPerS[up]),
 	}
 }

@@ -64,7 +64,7 @@ type node struct {
 	waiting [2]atomic.Int32
 
 	// These are the rates of the node's calibration.Governors, up and down.
-	allowedBytesPerS, capacityBytesPerS, carriedBytesPerS [2]atomic.Int64
+	allowedBytesPerS, capacityBytesPerS [2]atomic.Int64
 }
 
 // mailbox holds the two queues by which one node and the arbiter talk.
