@@ -14,6 +14,8 @@ type Request struct {
 	// Prompt is raw text for the model to continue. It is used only if there are no Messages. No
 	// chat template is applied to it, and all of the reply is content.
 	Prompt string
+	// Gap, unless it is nil, asks for the text that belongs between Prompt, which may then be empty, and Gap.Suffix.
+	Gap *Gap `json:",omitempty"`
 	// Texts, unless it is nil, takes the place of both. It asks an embedding or reranking model for vectors.
 	Texts *Texts `json:",omitempty"`
 
@@ -57,6 +59,21 @@ type Request struct {
 	// KeepAlive, if it is given, changes how long the model stays loaded after its last chat. A negative time means no limit.
 	KeepAlive Optional[time.Duration] `json:",omitzero"`
 }
+
+// Gap describes what follows a gap in a file, and some other files that may help to fill it.
+type Gap struct {
+	Suffix string
+	Others []File
+}
+
+// File is a file of source code, or a part of one.
+type File struct {
+	Name string `json:"filename"`
+	Text string `json:"text"`
+}
+
+// CannotFill is the reason for refusing a Gap to a model that has no markers for one.
+const CannotFill = "this model was not trained to fill a gap in a text, so it takes no suffix; choose a model for completing code"
 
 // Message is one message of a conversation.
 type Message struct {

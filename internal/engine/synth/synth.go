@@ -78,6 +78,9 @@ func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(engine.
 
 // Play is like Chat, but follows a script.
 func (e *Engine) Play(ctx context.Context, req engine.Request, script Script, emit func(engine.Piece) error) (engine.Result, error) {
+	if req.Gap != nil {
+		return engine.Result{}, engine.Refuse(engine.CannotFill)
+	}
 	if err := req.CheckPurpose(gguf.Chat); err != nil {
 		return engine.Result{}, err
 	}

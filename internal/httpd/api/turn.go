@@ -65,6 +65,13 @@ func ContinuesReply(text string) bool { return strings.HasPrefix(text, "\n\n") }
 // NewID returns a random id for a part of a response, such as a message or a tool call.
 func NewID(prefix string) string { return prefix + rand.Text() }
 
+// FillBefore asks for the text between the prompt and a suffix, unless that is empty.
+func (t *Turn) FillBefore(suffix string) {
+	if suffix != "" {
+		t.Gap = &engine.Gap{Suffix: suffix}
+	}
+}
+
 // Offer gives the model some tools. If several have one name, the last replaces the first.
 func (t *Turn) Offer(tools []engine.Tool) {
 	places := make(map[string]int)
@@ -145,7 +152,7 @@ func (t Turn) request() (engine.Request, error) {
 	switch {
 	case t.Model == "":
 		return req, engine.Refuse("the field model is required; GET /v1/models lists the models")
-	case len(req.Messages) == 0 && req.Prompt == "" && req.Texts == nil:
+	case len(req.Messages) == 0 && req.Prompt == "" && req.Texts == nil && req.Gap == nil:
 		return req, engine.Refuse("the request has no messages and no prompt")
 	case t.foreign != "":
 		return req, engine.Refuse("only text is supported in a new message, and not content of type %.20q", t.foreign)

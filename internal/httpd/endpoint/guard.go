@@ -127,7 +127,7 @@ func isChatAPI(urlPath string) bool {
 	}
 	switch urlPath = path.Clean(urlPath); urlPath {
 	case "/v1/models", "/v1/chat/completions", "/v1/completions", "/v1/responses", "/v1/messages", "/v1/messages/count_tokens", "/tokenize",
-		"/v1/embeddings", "/v1/rerank", "/api/embed",
+		"/infill", "/v1/embeddings", "/v1/rerank", "/api/embed",
 		"/api/version", "/api/tags", "/api/ps", "/api/show", "/api/chat", "/api/generate":
 		return true
 	}

@@ -75,6 +75,12 @@ func PromptTokens(m *manifest.Manifest, req engine.Request) int {
 		tokensOf = func(text string) int { return strings.Count(text, " ") + 1 }
 	}
 	tokens := tokensOf(req.Prompt)
+	if req.Gap != nil {
+		tokens += tokensOf(req.Gap.Suffix)
+		for _, file := range req.Gap.Others {
+			tokens += tokensOf(file.Text)
+		}
+	}
 	for _, message := range req.Messages {
 		tokens += tokensPerMessage + tokensOf(message.Content)
 	}

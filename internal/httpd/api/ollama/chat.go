@@ -137,6 +137,7 @@ func (s server) generate(c *api.Conn) error {
 	var r struct {
 		settings
 		Prompt string `json:"prompt"`
+		Suffix string `json:"suffix"`
 		System string `json:"system"`
 		Raw    bool   `json:"raw"`
 	}
@@ -145,10 +146,11 @@ func (s server) generate(c *api.Conn) error {
 	}
 	t := r.turn()
 	switch user := (engine.Message{Role: "user", Content: r.Prompt}); {
-	case r.Raw && r.System != "":
-		return engine.Refuse("the field system cannot be used with raw, which sends the prompt as it is")
-	case r.Raw || r.Prompt == "":
+	case (r.Raw || r.Suffix != "") && r.System != "":
+		return engine.Refuse("the field system cannot be used with raw or suffix, which leave out the chat template")
+	case r.Raw || r.Prompt == "" || r.Suffix != "":
 		t.Prompt = r.Prompt
+		t.FillBefore(r.Suffix)
 	case r.System != "":
 		t.Messages = []engine.Message{{Role: "system", Content: r.System}, user}
 	default:
@@ -172,7 +174,7 @@ func (s server) reply(c *api.Conn, to settings, t api.Turn, format func(m engine
 	t.Model = s.resolve(c.Context(), to.target)
 	a := answer{c, to.Model, format}
 	switch {
-	case len(t.Messages) == 0 && t.Prompt == "":
+	case len(t.Messages) == 0 && t.Prompt == "" && t.Gap == nil:
 		// An empty request asks Ollama to load the model, or with a keep_alive of 0 to unload it. Kestrel loads a model only
 		// when a chat needs it.
 		if _, err := api.Find(c.Context(), s.backend, t.Model); err != nil {

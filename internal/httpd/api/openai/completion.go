@@ -12,6 +12,7 @@ func (s *server) complete(c *api.Conn) error {
 	var r struct {
 		settings
 		Prompt   api.Strings   `json:"prompt"`
+		Suffix   string        `json:"suffix"`
 		Logprobs textOddsField `json:"logprobs"`
 	}
 	if err := c.Read(&r, harmless()...); err != nil {
@@ -22,6 +23,7 @@ func (s *server) complete(c *api.Conn) error {
 	}
 	t := r.turn()
 	t.Prompt = r.Prompt[0]
+	t.FillBefore(r.Suffix)
 	if err := t.Limit(map[string]engine.Optional[int]{"max_tokens": r.MaxTokens}); err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
-// Mount adds the paths under /v1/, and /tokenize, to mux.
+// Mount adds the paths under /v1/, /tokenize and /infill to mux.
 func Mount(mux *http.ServeMux, backend api.Backend) {
 	s := &server{backend: backend}
 	for pattern, serve := range map[string]func(*api.Conn) error{
@@ -19,6 +19,7 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 		"POST /v1/responses":        s.respond,
 		"POST /v1/embeddings":       s.embed,
 		"POST /v1/rerank":           s.rerank,
+		"POST /infill":              s.infill,
 		"POST /tokenize":            s.tokenize,
 		"/v1/":                      unknown,
 	} {

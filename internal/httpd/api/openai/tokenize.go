@@ -8,7 +8,23 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
-// tokenize answers as llama.cpp's server does. Its clients name no model, and get the only one that there is, or that is loaded.
+// modelOrOnly returns the model that a request names. llama-server's clients name none, and get the only one that there is, or
+// that is loaded. Otherwise the name stays empty.
+func (s *server) modelOrOnly(c *api.Conn, named string) (string, error) {
+	if named != "" {
+		return named, nil
+	}
+	models, err := api.Models(c.Context(), s.backend)
+	if len(models) > 1 {
+		models = slices.DeleteFunc(models, func(m inventory.Model) bool { return !m.Loaded })
+	}
+	if len(models) != 1 {
+		return "", err
+	}
+	return models[0].Name, nil
+}
+
+// tokenize answers as llama.cpp's server does.
 func (s *server) tokenize(c *api.Conn) error {
 	var r struct {
 		Model        string                `json:"model"`
@@ -27,19 +43,11 @@ func (s *server) tokenize(c *api.Conn) error {
 		c.JSON(api.Object{"tokens": []int32{}})
 		return nil
 	}
-	if r.Model == "" {
-		models, err := api.Models(c.Context(), s.backend)
-		if err != nil {
-			return err
-		}
-		if len(models) > 1 {
-			models = slices.DeleteFunc(models, func(m inventory.Model) bool { return !m.Loaded })
-		}
-		if len(models) == 1 {
-			r.Model = models[0].Name
-		}
+	model, err := s.modelOrOnly(c, r.Model)
+	if err != nil {
+		return err
 	}
-	tokens, err := c.Tokenize(s.backend, api.Turn{Model: r.Model, Request: engine.Request{Prompt: r.Content}})
+	tokens, err := c.Tokenize(s.backend, api.Turn{Model: model, Request: engine.Request{Prompt: r.Content}})
 	if err == nil {
 		c.JSON(api.Object{"tokens": append([]int32{}, tokens...)})
 	}
