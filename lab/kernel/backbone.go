@@ -102,13 +102,13 @@ func (c *carrier) collect(s *site, readable bool, since time.Duration) {
 		if err != nil {
 			break
 		}
-		if b, ok := parse(frame); ok && s.live.Load() {
+		if b, ok := parse(frame); ok && s.live.Load() && s.carries(b) {
 			s.up.enter(flight{batch: b, from: s, to: c.sites[b.destination()]}, since, c.now())
 		}
 	}
 	now := c.now()
 	for f, ok := s.up.leave(now); ok; f, ok = s.up.leave(now) {
-		if f.to != nil && s.reaches(f.to) {
+		if f.to != nil && s.reaches(f.to) && f.to.carries(f.batch) {
 			f.to.inbox.put(f)
 		}
 	}

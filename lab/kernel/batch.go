@@ -57,6 +57,8 @@ func (b batch) destination() netip.Addr {
 	return netip.AddrFrom4([4]byte(b.headers[virtioBytes+16:]))
 }
 
+func (b batch) isUDP() bool { return b.headers[virtioBytes+9] == unix.IPPROTO_UDP }
+
 // packets counts the packets. One with no payload is a packet too.
 func (b batch) packets() int { return 1 + max(0, len(b.payload)-1)/max(1, b.packetBytes) }
 

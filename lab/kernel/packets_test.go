@@ -213,3 +213,15 @@ func BenchmarkGigabit(b *testing.B) {
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "Mbit/s")
 	b.ReportMetric((cpuS()-before)/b.Elapsed().Seconds(), "cores")
 }
+
+func TestALinkForTCPOnlyDropsUDP(t *testing.T) {
+	t.Parallel()
+	n := homes(t, plan.Link{DownMbit: 50, UpMbit: 50, BufferMs: 100, TCPOnly: true}, scenario.Open, scenario.Open)
+	receiver := n.udp(t, 1)
+	n.udp(t, 0).WriteToUDPAddrPort([]byte("hello"), n.Listen(1))
+	n.tcp(t, 0, 1)
+	receiver.SetReadDeadline(time.Now().Add(quiet))
+	if _, err := receiver.Read(make([]byte, 10)); err == nil {
+		t.Error("a datagram passed")
+	}
+}

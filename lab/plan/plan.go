@@ -70,6 +70,8 @@ type Link struct {
 	LossPercent float64
 	// BufferMs is the depth of the drop-tail queue in each direction.
 	BufferMs float64
+	// TCPOnly means that the link drops all UDP.
+	TCPOnly bool `json:",omitzero"`
 }
 
 // String names the link's class, as in "300/25".

@@ -97,6 +97,8 @@ type Link struct {
 	// BufferMs is the depth of the queue in each direction, or nil for DefaultBufferMs. Only kernel and virtual links have
 	// queues.
 	BufferMs *float64 `yaml:"buffer_ms,omitempty"`
+	// TCPOnly means that a firewall drops all UDP. Only kernel and virtual links have one.
+	TCPOnly bool `yaml:"tcp_only,omitempty" json:",omitzero"`
 }
 
 // DefaultBufferMs is the depth of a link's queue in each direction, unless it says otherwise.
@@ -216,10 +218,10 @@ func (s *Scenario) Reduce(fraction float64) error {
 	return nil
 }
 
-// NeedsRealLinks reports whether any link has a loss_percent or a buffer_ms.
+// NeedsRealLinks reports whether any link has a loss_percent, a buffer_ms or tcp_only.
 func (s *Scenario) NeedsRealLinks() bool {
 	return slices.ContainsFunc(s.Groups, func(g Group) bool {
-		return slices.ContainsFunc(g.Links, func(l Link) bool { return l.LossPercent != nil || l.BufferMs != nil })
+		return slices.ContainsFunc(g.Links, func(l Link) bool { return l.LossPercent != nil || l.BufferMs != nil || l.TCPOnly })
 	})
 }
 

@@ -56,6 +56,7 @@ type header struct {
 type site struct {
 	nat       [16]byte
 	isChatter bool
+	tcpOnly   bool
 	live      bool
 	paused    bool
 	// side says which side of the network partitions the site is on. Two sites reach each other only if their sides are equal.
@@ -78,6 +79,9 @@ type site struct {
 	up, down pipe
 	_        [cacheLineBytes]byte
 }
+
+// carries reports whether the site's firewall lets a packet through.
+func (s *site) carries(e *envelope) bool { return e.isTCP || !s.tcpOnly }
 
 func (s *site) setNAT(nat scenario.NAT) { copy(s.nat[:], nat) }
 func (s *site) natKind() scenario.NAT   { return scenario.NAT(unix.ByteSliceToString(s.nat[:])) }

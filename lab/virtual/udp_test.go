@@ -144,3 +144,16 @@ func TestACutLeavesItsVictimsOnlyEachOther(t *testing.T) {
 		}
 	})
 }
+
+func TestALinkForTCPOnlyDropsUDPBothWays(t *testing.T) {
+	walled := home(10, 0)
+	walled.Link.TCPOnly = true
+	onBench(t, []plan.Node{walled, home(10, 0)}, func(b *bench) {
+		sockets := b.listenUDP()
+		_, out := b.passes(sockets[0], sockets[1], b.public(1))
+		if _, in := b.passes(sockets[1], sockets[0], b.public(0)); in || out {
+			t.Errorf("packets passed in: %v, and out: %v", in, out)
+		}
+		b.connect()
+	})
+}

@@ -64,6 +64,9 @@ type wire struct {
 
 // send puts a packet that consists of head and body through the uplink, and leaves it for its receiver.
 func (w *wire) send(e envelope, to int32, head, body []byte, now time.Duration) {
+	if !w.site.carries(&e) {
+		return
+	}
 	sent, ok := w.site.up.pass(int(e.wireBytes), now)
 	if !ok || to == nowhere {
 		return
@@ -104,7 +107,7 @@ func (w *wire) beginWindow() {
 	arrived := 0
 	for ; arrived < len(w.coming) && w.coming[arrived].due < w.until; arrived++ {
 		k := w.coming[arrived]
-		ok := w.isReachedBy(int(k.from.node))
+		ok := w.isReachedBy(int(k.from.node)) && w.site.carries(&k.envelope)
 		if ok {
 			k.due, ok = w.site.down.pass(int(k.wireBytes), k.due)
 		}
