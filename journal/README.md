@@ -49,6 +49,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [second-copies](second-copies.md): Holders first send what they have not passed on, rare misses go ahead of bulk, and a crowd dials uplinks with room.
 - [carrier-nat](carrier-nat.md): Launches in which the uplinks that can be dialled are the scarce ones.
 - [referred-to-liars](referred-to-liars.md): Why a seed sent chats to peers that only claimed to be fast and idle.
+- [uplink-queue](uplink-queue.md): The uplink is one queue, which drains only as the link does.
 
 ## The network
 
@@ -66,6 +67,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [address-families](address-families.md): reach and punching for IPv4 and IPv6 apart.
 - [broken-lanes](broken-lanes.md): A lane that trickles, is held back or keeps being reset is given up for QUIC.
 - [fast-link-limits](fast-link-limits.md): What limits a fast link once it is on TCP.
+- [downlink-grants](downlink-grants.md): The downlink is granted with the asks.
 
 ## Trackers
 
@@ -115,6 +117,9 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [room-without-trust](room-without-trust.md): How a swarm that trusts nobody saves its room.
 - [retired-versions-at-the-seed](retired-versions-at-the-seed.md): What a seed keeps, proves and uploads of a version that is no longer listed.
 - [proofs-in-a-crowd](proofs-in-a-crowd.md): How a witness answers many donors at once.
+- [choosing-models](choosing-models.md): A donor that wants only some models.
+- [trackers-plan-deletions](trackers-plan-deletions.md): Should trackers plan deletions, with donors only vetoing?
+- [large-donors](large-donors.md): A donor with terabytes.
 
 ## Trust and abuse
 
@@ -156,6 +161,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [kept-models](kept-models.md): A model that its owner has saved is kept until `rm`.
 - [ordinary-drives](ordinary-drives.md): Drives that lack a call.
 - [model-facts-and-presets](model-facts-and-presets.md): Where a model's details and presets are kept.
+- [page-branches-and-joining](page-branches-and-joining.md): Branches on the chat page, and joining from it.
 
 ## Engines
 
@@ -181,6 +187,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [waiting-for-slices](waiting-for-slices.md): How a chat waits for slices, beside other chats.
 - [dense-models-and-embeddings](dense-models-and-embeddings.md): Dense models, embeddings and reranking.
 - [learning-a-templates-markup](learning-a-templates-markup.md): Learning a template's markup by rendering it.
+- [trained-models](trained-models.md): The first models that others trained.
 
 ## Measuring
 
