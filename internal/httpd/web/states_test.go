@@ -2,6 +2,7 @@ package web
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -9,7 +10,10 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 )
@@ -66,4 +70,34 @@ func TestATrackersBadgesLoseTheirColourWhileItIsAway(t *testing.T) {
 	page.await("#models .verdict", filter, "grayscale")
 	isAway.Store(false)
 	page.await("#models .verdict", filter, "none")
+}
+
+func TestASecondTabFollowsAReply(t *testing.T) {
+	t.Parallel()
+	goOn := make(chan struct{})
+	first := browse(t, serve(t, "", siteWith(nodetest.New(t).StartChatter(node.Config{}), stepwise{steps: goOn})))
+	first.say("hello")
+	first.await(".assistant", "textContent", "word 0")
+	second := first.another()
+	second.click("#conversations li :first-child")
+	second.await(".assistant", "textContent", "word 0")
+	goOn <- struct{}{}
+	second.await(".assistant", "textContent", "word 1")
+}
+
+// stepwise is a chatter that says a word, and another for each of steps, and never ends.
+type stepwise struct {
+	api.Chatter
+	steps chan struct{}
+}
+
+func (s stepwise) Chat(ctx context.Context, _ string, _ engine.Request, out chatter.Callbacks) (engine.Result, error) {
+	for n := 0; ; n++ {
+		out.Piece(engine.Piece{Content: fmt.Sprintf("word %d ", n)})
+		select {
+		case <-s.steps:
+		case <-ctx.Done():
+			return engine.Result{}, ctx.Err()
+		}
+	}
 }

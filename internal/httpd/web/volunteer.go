@@ -1,6 +1,7 @@
 package web
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -56,6 +57,8 @@ type waiting struct {
 
 	FirstToken *estimate.FirstToken `json:"first_token"`
 	ShutOut    string               `json:"shut_out"`
+	// Saving means that a finished reply is waiting for its weights to reach the disk.
+	Saving bool `json:"saving"`
 }
 
 type donation struct {
@@ -106,7 +109,8 @@ func (s *volunteerState) add(n node.Member) {
 		used, capBytes := n.Store().Room.Usage()
 		s.Donor = &donation{len(n.Store().List()), used, capBytes, n.Store().Room.CapacityBytes()}
 	case *node.Chatter:
-		s.Waiting = waiting{stats.AwaitedSlices, stats.AwaitedBytes, stats.Sources, stats.ReceivedBytes, n.DownloadLimit(), n.FirstToken(), n.ShutOut()}
+		p, _ := n.Progress(context.Background()) // Only a chatter in another process can fail to say.
+		s.Waiting = waiting{stats.AwaitedSlices, stats.AwaitedBytes, stats.Sources, stats.ReceivedBytes, n.DownloadLimit(), p.FirstToken, n.ShutOut(), p.Saving}
 	}
 }
 

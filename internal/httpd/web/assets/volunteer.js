@@ -115,7 +115,8 @@ function showWaiting({ waiting, traffic }, bytesPerS) {
   if (leftS > 0 && (flowing || (first && waiting.slices === 0))) parts.push(`about ${duration(leftS)}`);
   if (flowing) parts.push(`${bytes(bytesPerS)}/s${waiting.peers > 0 ? ` from ${count(waiting.peers, "source")}` : ""}`);
   else if (waiting.slices > 0) parts.push(traffic.paused ? "paused" : waiting.shut_out || "looking for a source");
-  $("#waiting").textContent = first || waiting.slices > 0 ? parts.join(" · ") : "";
+  const otherwise = waiting.saving ? "Waiting for the disk to save this reply's weights" : "";
+  $("#waiting").textContent = first || waiting.slices > 0 ? parts.join(" · ") : otherwise;
   $("#progress").hidden = !chat.isAwaitingReply();
   $("#first-token").hidden = !first;
   $("#first-token").value = first?.share ?? 0;
