@@ -21,3 +21,4 @@ With the new rule the same pull ends after 6 s (one run, on real packets).
 - **Reconnections are bounded.** Each follows at least a second of waiting, and a range gets three in a row. The count starts again only after 256 KiB.
 
 Two lags in a row, or a silence, also mark the address. New connections prefer another, or else ask for small segments, since a path that drops large packets without saying so looks the same.
+The other addresses get only 0.7 s. At first they had the whole timeout, so on a machine with broken IPv6 one pause of the link made every new connection wait 15 s.

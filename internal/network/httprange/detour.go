@@ -13,6 +13,8 @@ import (
 const (
 	// detourTime is how long new connections take a detour after a silence.
 	detourTime = 10 * time.Minute
+	// otherAddressWait is how long the other addresses are tried in a silent one's place. They may be worse, as broken IPv6 is.
+	otherAddressWait = 700 * time.Millisecond
 	// smallSegmentBytes makes packets of at most 1,200 bytes, over IPv6 too.
 	smallSegmentBytes = 1140
 )
@@ -46,7 +48,7 @@ func (d *detour) wasSilent(address string) bool {
 
 // dial prefers those of a name's addresses that have not been silent. To any other it connects with small packets.
 func (d *detour) dial(ctx context.Context, plain *net.Dialer, network, name string) (net.Conn, error) {
-	dialWith := func(ifSilent func(syscall.RawConn) error) (net.Conn, error) {
+	dialWith := func(ctx context.Context, ifSilent func(syscall.RawConn) error) (net.Conn, error) {
 		dialer := *plain
 		dialer.Control = func(network, address string, socket syscall.RawConn) (err error) {
 			if plain.Control != nil {
@@ -60,9 +62,16 @@ func (d *detour) dial(ctx context.Context, plain *net.Dialer, network, name stri
 		return dialer.DialContext(ctx, network, name)
 	}
 	var avoided atomic.Bool
-	conn, err := dialWith(func(syscall.RawConn) error { avoided.Store(true); return errAvoided })
+	others, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	conn, err := dialWith(others, func(syscall.RawConn) error {
+		if !avoided.Swap(true) {
+			time.AfterFunc(otherAddressWait, giveUp)
+		}
+		return errAvoided
+	})
 	if err != nil && avoided.Load() {
-		return dialWith(func(socket syscall.RawConn) error { limitSegments(socket, smallSegmentBytes); return nil })
+		return dialWith(ctx, func(socket syscall.RawConn) error { limitSegments(socket, smallSegmentBytes); return nil })
 	}
 	return conn, err
 }
