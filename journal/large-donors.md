@@ -20,7 +20,8 @@ The first three changes were not measured apart. In the heap's profile, `leave`'
 
 **What remains.**
 
-- Without the program's file the peaks are under 190 MB, but the donor crashed under `prlimit --data=200000000`, which also counts what is mapped and never used. No limit on resident memory was tried.
+- A later run, with a heap profiler and on busier cores, peaked at 214 and 235 MB. The rest is spread over several lists of all hashes, of 6 MB each.
+- Without the program's file the table's last peaks are under 190 MB, but the donor crashed under `prlimit --data=200000000`, which also counts what is mapped and never used. No limit on resident memory was tried.
 - A lowered `disk` and `--force` still compare all slices, at about 1 kB each.
 - The garbage collector is set at the start, so a donor that grows large within one run keeps the default until its next.
 - Slices that are not checked yet are repaired elsewhere if they are below three copies.

@@ -184,7 +184,7 @@ func (n *Node) reportRivals() {
 }
 
 // forgetRetired deletes the manifest of each version that the catalogue no longer lists, now and after every change, until the node
-// stops. That suits trackers and seeds, which have no store of slices. A donor keeps each for its week. A chatter keeps them all,
+// stops. That suits trackers and seeds, which have no store of slices. A donor keeps each until it is discarded. A chatter keeps them all,
 // since its user may have the weights on a drive that is unplugged, or in a file that is yet to be imported.
 func (n *Node) forgetRetired() {
 	n.tasks.Go(func() {
