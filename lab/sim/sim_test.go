@@ -243,3 +243,10 @@ func TestAChatGoesOnSoonAfterItsSeedRestarts(t *testing.T) {
 		t.Errorf("five seconds without the seed took the stall from %.0f to %.0f s", steady, killed)
 	}
 }
+
+func TestLinksThatCarryOnlyTCPAreRefused(t *testing.T) {
+	p, needs := draw(t, "up: 50, delay_ms: 15", "up: 50, delay_ms: 15, tcp_only: true")
+	if _, err := sim.Run(p, needs, sim.DefaultOptions()); err == nil || !strings.Contains(err.Error(), "tcp_only") {
+		t.Errorf("got %v", err)
+	}
+}
