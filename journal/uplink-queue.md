@@ -1,7 +1,7 @@
 # The uplink is one queue, which drains only as the link does
 
 **Decision.** Each batch in the transport reserves the rate at which its connection may go. The scheduler releases another when those
-reservations leave room, and the governor serves the batches in that order. This stands. It replaced the upload clock, a seed's gaps
+reservations leave room, and the released batches share the link unless one overtakes. This stands. It replaced the upload clock, a seed's gaps
 for a leader, and giving way to a rare miss.
 
 ## The problem
@@ -20,6 +20,19 @@ On real packets, p99 excess was twice what the simulation foretold. The clock re
 | **reservations and an ordered queue; with [grants](downlink-grants.md)** | **22.1, 10.3** | **26.5, 12.1** |
 
 With the stopped clock the uplinks carried 95% of their rate at the peak, and with the first version of the queue 98 to 99%.
+
+## Released batches share the link
+
+At first the governor served the released batches strictly in turn. In a large simulated crowd that slowed the replies of fast chatters most.
+
+| | in turn | sharing |
+|---|--:|--:|
+| 500 chatters of `release-night` with a quarter of its layers and times, simulated for 100 s: the tenth worst turn; the mean | 42.9; 10.0 | 30.4; 7.1 |
+| `flat-half` on virtual packets, seed 171: p99; the mean | 22.1; 10.3 | 22.4; 10.7 |
+| 40 chatters and 20 donors with links of 25 to 625 Mbit/s, on virtual packets: the same | 30.5; 15.3 | 29.0; 15.1 |
+
+These are single runs. Packets show no difference at the sizes that we ran, so the gain rests on the simulation. We did not isolate the cause. The likeliest is that a connection is one
+stream, so a node's own asks wait behind a batch that is waiting its turn. Letting every late stop overtake gained nothing, and admitting twice the link's rate lost far more.
 
 ## What failed
 

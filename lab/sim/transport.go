@@ -39,11 +39,16 @@ func (s *socket) turn() float64 {
 	return s.place
 }
 
-// takeTurns cuts the host's claims to what the pacer would let through. Each has what those before it are expected to leave.
+// takeTurns cuts the host's claims to what the pacer would let through. Each has what earlier turns are expected to leave.
 func (h *host) takeTurns() {
 	slices.SortStableFunc(h.claims, func(a, b claim) int { return cmp.Compare(a.socket.turn(), b.socket.turn()) })
 	leftBytes := h.up.bytesPerS * step.Seconds()
+	takenBytes := 0.0 // by the claims so far that have the same turn as this one
 	for i := range h.claims {
+		if i > 0 && h.claims[i].socket.turn() != h.claims[i-1].socket.turn() {
+			leftBytes -= takenBytes
+			takenBytes = 0
+		}
 		if leftBytes < 1 {
 			for _, c := range h.claims[i:] {
 				c.socket.free = h.w.now + h.w.window
@@ -56,6 +61,6 @@ func (h *host) takeTurns() {
 			c.want = leftBytes
 			c.topBytesPerS = lower(c.topBytesPerS, leftBytes/step.Seconds())
 		}
-		leftBytes -= lower(c.want, c.socket.allowedBytesPerS()*step.Seconds())
+		takenBytes += lower(c.want, c.socket.allowedBytesPerS()*step.Seconds())
 	}
 }

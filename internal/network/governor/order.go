@@ -6,7 +6,7 @@ import (
 )
 
 // The uplink is one queue of connections. Those at its head send at their own limits, and the ones behind get only what is left.
-// So a write that has begun ends as soon as it can, however many others have been begun since.
+// Connections that have the same place share what reaches them.
 
 // stalledAfter is how long after it was due a writer that has not come back counts as held up by its connection.
 const stalledAfter = 4 * Beat

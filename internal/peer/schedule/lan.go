@@ -30,7 +30,7 @@ func (d *downloader) comesOverLAN(w *want, suppliers []supplier) bool {
 func (u *uploader) serveLAN() {
 	for _, n := range u.requesters {
 		for n.onLAN && len(n.queue) > 0 && !u.backedUp(n) {
-			u.upload(choice{requester: n}, u.now)
+			u.upload(choice{requester: n}, 0)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -146,5 +147,13 @@ func TestASecondBatchIsQueuedOnlyOnAFastConnection(t *testing.T) {
 		if len(n.unwritten) != want {
 			t.Errorf("at %v of the link's rate, %d batches wait in the transport", allowedShare, len(n.unwritten))
 		}
+	}
+}
+
+func TestNoReleasedBatchOfBulkWaitsForAnother(t *testing.T) {
+	p := newPacedLink(1, 0.25)
+	p.run(time.Second, p.addCrowd())
+	if places := slices.Compact(slices.Sorted(maps.Values(p.places))); len(places) != 1 || len(p.places) < 2 {
+		t.Errorf("%d connections had the places %v", len(p.places), places)
 	}
 }
