@@ -43,6 +43,9 @@ type Invite struct {
 	Trackers []wire.Peer
 	// Seeds are nodes that a newcomer can fetch from while no tracker answers.
 	Seeds []wire.Peer
+	// Members are donors through which a newcomer can join while neither a tracker nor a seed answers. Each has one address, an IP
+	// address and a port, which its owner has allowed into invites.
+	Members []wire.Peer
 	// Epoch is the epoch of the charter that named the invite's trackers. A node uses it to tell
 	// whether its catalogue or the invite is newer, and to refuse catalogues signed with older
 	// keys.
@@ -63,8 +66,8 @@ func (in Invite) String() string {
 			b.AddBytes(in.Ticket.private.Seed())
 		}
 	})
-	addPeers(&b, in.Trackers, 0)
-	addPeers(&b, in.Seeds, seedFlag)
+	addPeers(&b, in.Trackers, 0, in.Members)
+	addPeers(&b, in.Seeds, seedFlag, nil)
 	// Encoding fails only for addresses that no valid catalogue has. The body is then empty, and
 	// ParseInvite refuses the result.
 	body, _ := b.Bytes()
@@ -72,12 +75,15 @@ func (in Invite) String() string {
 }
 
 // addPeers encodes a list of peers. For each one it writes the id, the length of the address list
-// with the bits of flag set, and the addresses.
-func addPeers(b *cryptobyte.Builder, peers []wire.Peer, flag uint16) {
-	for _, p := range peers {
+// with the bits of flag set, and the addresses. The members go at the end of the first list.
+func addPeers(b *cryptobyte.Builder, peers []wire.Peer, flag uint16, members []wire.Peer) {
+	for i, p := range peers {
 		var list cryptobyte.Builder
 		for _, addr := range p.Addrs {
 			list.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes([]byte(addr)) })
+		}
+		if i == 0 {
+			addMembers(&list, members)
 		}
 		addrs, err := list.Bytes()
 		if err != nil || len(addrs) >= seedFlag {
@@ -161,6 +167,11 @@ func decodeInvite(s cryptobyte.String) (in Invite, ok bool) {
 		}
 		for addrs.ReadUint16LengthPrefixed(&addr) {
 			p.Addrs = append(p.Addrs, string(addr))
+		}
+		if isFirst := len(in.Trackers) == 0 && length&seedFlag == 0; isFirst {
+			if in.Members, ok = readMembers(addrs); !ok {
+				return Invite{}, false
+			}
 		}
 		if length&seedFlag == 0 {
 			in.Trackers = append(in.Trackers, p)
