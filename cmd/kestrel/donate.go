@@ -47,6 +47,8 @@ mirror, or to choose models, stop kestrel serve first.`,
 func declareDonorFlags(env *environment, cmd *cobra.Command) {
 	declareDisk(env, cmd)
 	declareMirror(env, cmd)
+	cmd.Flags().BoolVar(&env.node.inInvites, "in-invites", false, "let other members put this donor's address into the invites that they print, so that newcomers can join while the operator's machine is down")
+	settings.Declare(cmd.Flags(), "in-invites")
 	declareChoice(env, cmd)
 	env.node.declareChatter(cmd)
 	declareAPIFlags(env, cmd)

@@ -37,6 +37,7 @@ type nodeOptions struct {
 	// pausedFor is why a tracker or a seed must start paused, or is empty.
 	pausedFor string
 	private   bool
+	inInvites bool
 	mirror    mirrorFlag
 	only      modelNames
 	except    modelNames

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 )
@@ -20,6 +21,10 @@ func newInviteCommand(env *environment) *cobra.Command {
 		Long: `An invite is the string that people need to join your swarm. It holds the swarm's public key and the addresses
 of its trackers and seed. Kestrel init makes an invite named "public". If you give each person or group
 an invite with its own name, you can later revoke that invite alone.
+
+An invite also has the addresses of a few donors that have set --in-invites. Newcomers can join through them while
+the operator's machine is down. Anybody who joined with the public invite can print that again, with fresh
+addresses. It then has the address of their own donor too, if that is running.
 
 To revoke an invite whose name this machine has lost, give its key from --list, or the invite itself.
 
@@ -36,6 +41,8 @@ made. There, --revoke asks you to revoke the public invite first.`,
 				return errors.New("say which invite to revoke; `kestrel invite --list` names them")
 			case revoke:
 				return revokeInvite(cmd.Context(), env, args[0], leaveOpen)
+			case len(args) == 0 && !env.dir.RunsSwarm():
+				return passOnInvite(cmd.Context(), env)
 			case len(args) == 0:
 				return printPublicInvite(cmd.Context(), env)
 			}
@@ -62,6 +69,25 @@ func printPublicInvite(ctx context.Context, env *environment) error {
 	} else if err != nil {
 		return err
 	}
+	invite.Members = env.dir.Members(ctx, folder)
+	return reportInvite(env, invite)
+}
+
+// passOnInvite prints the public invite in a folder that has only joined the swarm.
+func passOnInvite(ctx context.Context, env *environment) error {
+	joined, err := env.dir.MemberInvite(env.join)
+	if errors.Is(err, datadir.ErrNotJoined) {
+		return fmt.Errorf("%w; start one with `kestrel init`, or join one with `kestrel join`", publish.ErrNoSwarm)
+	} else if err != nil {
+		return err
+	}
+	invite, namesOwn, err := env.dir.Reinvite(ctx, joined)
+	if err != nil {
+		return err
+	}
+	if namesOwn {
+		env.note("This invite has your donor's address, %s, so that it works while the operator's machine is down.", invite.Members[0].Addrs[0])
+	}
 	return reportInvite(env, invite)
 }
 
@@ -75,6 +101,7 @@ func makeInvite(ctx context.Context, env *environment, name string) error {
 		return err
 	}
 	announceCatalog(ctx, env, folder)
+	invite.Members = env.dir.Members(ctx, folder)
 	return reportInvite(env, invite)
 }
 

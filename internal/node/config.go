@@ -94,6 +94,8 @@ type Config struct {
 	// SiblingDir is the data folder of the same owner's other node, which need not be running: the donor's folder for
 	// a chatter, and the chatter's for a donor. A slice that is in that folder is neither downloaded nor stored again.
 	SiblingDir string
+	// InInvites means that a donor's owner lets its address go into other members' invites.
+	InInvites bool
 	// Mirror says which models a donor keeps whole.
 	Mirror donor.Mirrored
 	// Choice says of which models a donor takes copies.
@@ -104,6 +106,8 @@ type Config struct {
 	SeedOnly bool
 	// Edge, if it is not nil, is a wrapper that is put around every connection to a peer. The lab uses it to emulate links.
 	Edge network.Edge
+	// RollCallRound, unless it is zero, takes the place of rollcall.DefaultRound. Tests set it to speed a roll call up.
+	RollCallRound time.Duration
 	// Stack and Medium, if they are not nil, take the place of the system's sockets, and of the disk under the slices.
 	// The lab sets them for virtual links.
 	Stack  transport.Stack

@@ -94,6 +94,7 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 			n.run("mirror", donor.NewMirror(d.donor, cfg.Mirror).Run)
 		}
 		n.run("donor", d.donor.Run)
+		d.startRollCall()
 		return d, nil
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/standin"
+	"github.com/kestrel-commons/kestrel/internal/standin/rollcall"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -25,6 +26,8 @@ type Peer struct {
 	trackers      *standin.Client
 	trackerClient *trackerclient.Client
 	exchange      *exchange.Exchange
+	// rollCall is nil unless the peer is a donor.
+	rollCall *rollcall.RollCall
 	// down caps the rate of download. A chatter shares it with a donor in the same process.
 	down *exchange.DownloadCap
 	// web downloads from models' web servers. A chatter shares it with a donor in the same process.
@@ -64,9 +67,17 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 		VoucherFile: filepath.Join(p.swarmDir, swarmdir.Voucher),
 		Served:      p.served, Upload: p.up,
 	})
+	p.rememberMembers(p.cfg.Invite)
 	standIns := standin.Config{
 		Host: p.host, Metadata: p.metadata, Holdings: holdings, Trackers: p.trackerClient, Private: p.cfg.Private, Log: p.log,
 		Load: func() (int64, float64) { return p.exchange.Load() },
+	}
+	if p.role == wire.Donor {
+		p.rollCall = rollcall.New(rollcall.Config{
+			Host: p.host, Metadata: p.metadata, Holdings: holdings, Trackers: p.trackerClient, Upload: p.up, Log: p.log,
+			InInvites: p.cfg.InInvites, Round: p.cfg.RollCallRound,
+		})
+		standIns.Counted = p.rollCall
 	}
 	p.trackers = standin.NewClient(standIns)
 	p.web = p.webClient()
@@ -152,5 +163,13 @@ func (p *Peer) SetPaused(reason string) {
 // FollowInvite has the peer dial the trackers of a newer invite to its swarm.
 func (p *Peer) FollowInvite(invite catalog.Invite) {
 	p.metadata.FollowInvite(invite)
+	p.rememberMembers(invite)
 	p.trackerClient.Reconnect()
+}
+
+// rememberMembers adds an invite's members to the peers that are tried while no tracker answers.
+func (p *Peer) rememberMembers(invite catalog.Invite) {
+	for _, member := range invite.Members {
+		p.trackerClient.Remember([][]wire.Source{{{Peer: member}}})
+	}
 }

@@ -24,7 +24,8 @@ func (s *Server) lookup(m *member, query *wire.Lookup, now time.Time) *wire.Sour
 	}
 	answer := &wire.Sources{Lists: make([][]wire.Source, len(query.Refs))}
 	for i, ref := range query.Refs {
-		sources := find(m.peer, ref, now)
+		sources := merge(s.cfg.countedHolders(ref), find(m.peer, ref, now))
+		sources = sources[:min(len(sources), wire.MaxSources)]
 		if slice, ok := s.cfg.Metadata.Slice(ref); ok && s.cfg.Holdings.Durable(slice.Hash) {
 			sources = append(sources[:min(len(sources), wire.MaxSources-1)], self)
 		}
@@ -40,9 +41,12 @@ func (s *Server) neighbours(m *member, query *wire.FindNeighbours, now time.Time
 	return &wire.Sources{Lists: [][]wire.Source{s.index.Neighbours(m.peer, query.Model, query.Count, now)}}
 }
 
-// otherStandIns picks donors that can be dialled and so could stand in too: first from
-// the members, and then from those that trackers have named.
+// otherStandIns picks donors that can be dialled and so could stand in too: from those that it has counted, or else
+// from its members and those that trackers have named.
 func (s *Server) otherStandIns(asker *member) (found []wire.Source) {
+	if counted := s.cfg.countedDonors(); len(counted) > 0 {
+		return counted[:min(len(counted), maxCandidates)]
+	}
 	donors := s.index.Donors()
 	for _, i := range rand.Perm(len(donors)) {
 		if p := donors[i]; p != asker.peer && canStandIn(p.Peer) {

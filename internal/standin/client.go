@@ -173,7 +173,7 @@ func (c *Client) noteContact(inTouch bool, now time.Time) (outage bool) {
 	case c.lostAt.IsZero():
 		c.lostAt = now
 	}
-	if c.role == wire.Donor {
+	if c.role == wire.Donor && c.cfg.Metadata.Catalog().Version > 0 {
 		return now.Sub(c.lostAt) >= donorGrace
 	}
 	return now.Sub(c.lostAt) >= chatterGrace
@@ -233,7 +233,7 @@ func (c *Client) chooseLinks(now time.Time) (chosen []wire.Peer) {
 	// that one liar's long list does not crowd the others out.
 	var lists [][]wire.Source
 	if kept < wanted {
-		lists = append(lists, c.cfg.Trackers.Remembered())
+		lists = append(lists, c.cfg.Trackers.Remembered(), c.cfg.countedDonors())
 		for _, l := range c.links {
 			lists = append(lists, l.candidates)
 		}

@@ -65,6 +65,8 @@ func (c *Client) lookupWithoutTrackers(ctx context.Context, refs []manifest.Ref,
 	}
 	var lastResorts []wire.Source
 	for i, list := range all {
+		list = merge(c.cfg.countedHolders(refs[i]), list)
+		all[i] = list
 		if c.hasHolder(list) {
 			continue
 		}

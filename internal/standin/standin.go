@@ -2,7 +2,7 @@
 //
 // A stand-in is a seed, or a donor that can be dialled, which does a tracker's work for the peers
 // that attach to it: it passes on the catalogue and manifests, says which of them holds what, and puts
-// their calls through NAT. It gives no orders and counts no copies, so repair waits for a tracker.
+// their calls through NAT. It gives no orders and counts no copies; package rollcall does the repairs.
 //
 // While a tracker is in touch, only a chatter whose search leads nowhere attaches (doubt.go). When none is, donors and busy
 // chatters attach to the seeds, which have room for thousands. Donors also attach to two other donors, and so does a chatter
@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
@@ -35,9 +36,31 @@ type Config struct {
 	Trackers *trackerclient.Client
 	// Load returns the node's measured uplink, and the share of that in use.
 	Load func() (upBytesPerS int64, load float64)
+	// Counted, if it is not nil, is a donor's own count of the other donors. It knows far more than the members of any stand-in.
+	Counted Count
 	// Private keeps a Client from telling stand-ins which slices the node holds or uses.
 	Private bool
 	Log     *slog.Logger
+}
+
+// A Count knows the donors that can be dialled, while no tracker answers. A *rollcall.RollCall is one.
+type Count interface {
+	Donors() []wire.Source
+	Holders(manifest.Ref) []wire.Source
+}
+
+func (cfg Config) countedDonors() []wire.Source {
+	if cfg.Counted == nil {
+		return nil
+	}
+	return cfg.Counted.Donors()
+}
+
+func (cfg Config) countedHolders(ref manifest.Ref) []wire.Source {
+	if cfg.Counted == nil {
+		return nil
+	}
+	return cfg.Counted.Holders(ref)
 }
 
 // maxMemberFieldBytes bounds a message from a member. It allows for a catalogue with its usage profiles.

@@ -56,6 +56,9 @@ const KindFull Kind = 63
 // KindAttach is the kind of the first message that a peer sends to a stand-in.
 const KindAttach Kind = 96
 
+// KindRollCall is the kind of the first message that each donor sends in a visit of the roll call.
+const KindRollCall Kind = 97
+
 // These kinds of message pass between a peer and a tracker, to get connections through NAT.
 const (
 	KindRegister Kind = 64 + iota
@@ -135,6 +138,8 @@ func (k Kind) message() Message {
 		return new(Peers)
 	case KindAttach:
 		return new(Attach)
+	case KindRollCall:
+		return new(RollCall)
 	case KindRegister:
 		return new(Register)
 	case KindObserved:

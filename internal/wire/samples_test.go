@@ -92,6 +92,10 @@ func rendezvousMessages() []wire.Message {
 	v4, v6 := netip.MustParseAddrPort("192.0.2.1:4100"), netip.MustParseAddrPort("[2001:db8::1]:4100")
 	return []wire.Message{
 		&wire.Attach{Role: wire.Donor, Reach: wire.ReachCone, Port: 4100, CatalogVersion: 7},
+		&wire.RollCall{
+			Port: 4100, Observed: v4, Standing: wire.Keeping, DiskBytes: 9000, FreeBytes: 700, Unwanted: []manifest.ModelID{3}, HasTracker: true, NextMs: 5000,
+			Donors: []wire.Peer{{ID: wire.PeerID{1}}}, Plans: true, Share: []wire.Assignment{{Ref: manifest.Ref{Model: 2, Index: 5}, Class: wire.ClassRepair}},
+		},
 		&wire.Register{Role: wire.Donor, Port: 4100},
 		&wire.Observed{Addr: v4},
 		&wire.Reachability{Dialable: true, Addr: v6, Observers: []wire.Peer{{ID: wire.PeerID{1}}}},

@@ -65,6 +65,7 @@ func (inv *Inventory) List(ctx context.Context, describe func(*manifest.Manifest
 			return nil, context.Cause(ctx)
 		}
 	}
+	inv.cfg.Trackers.MeetDonors(ctx)
 	models := []Model{}
 	for _, entry := range inv.cfg.Metadata.Catalog().Models {
 		model := Model{Model: entry, Version: VersionOf(entry.Manifest)}

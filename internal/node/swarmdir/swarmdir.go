@@ -35,6 +35,7 @@ const (
 	Library = "library"
 	Peers   = "peers.json"
 	Voucher = "voucher"
+	Address = "address.json"
 	Idle    = "idle.json"
 	Replies = "replies"
 

@@ -1,0 +1,67 @@
+# Repair with no tracker: a roll call, and one plan that everybody makes
+
+**Decision, which stands.** While no tracker answers, each donor asks every other what it holds, plans for the whole swarm with the tracker's index and rules, and fetches only its own share.
+A hash takes the place of the tracker's random draw, so there is no leader. Nothing is deleted. No deputies were built. [The reference](../docs/contributing/roll-call.md) has the details.
+
+## The problem
+
+With `host` killed beside 40 donors with five copies of 1,005 slices, and 15% of them leaving each sped-up hour, 21 slices had no copy after four hours at 56a64e4b. New donors could not join.
+Three things make this hard. A [stand-in](stand-ins.md) sees eight members. Any donor may lie. And where nobody is enrolled, [a needless copy stays for good](bugs/lying-tracker-wastes-room.md).
+
+## The options
+
+Only the last was built, so the others have reasons and no numbers.
+
+| option | why not |
+|---|---|
+| elect a donor as the tracker | Names are free, so a stranger wins. A donor obeys the tracker that it follows, and that one could fill every disk. |
+| each holder watches the other holders of its slices | With hundreds of slices, those are all the donors. A new donor holds nothing, so nobody would watch or fill it. |
+| gossip signed lists, with a few connections each | A list at second hand shows no network and can be asked for no proof, so one machine could be any number of copies. |
+| each donor takes a short slice with some probability | The mean is right. But with one expected taker, 37% of the copies wait for another round, and 1.58 are made for each that is needed (by calculation). |
+| **a roll call, and a hash for the draw** | chosen |
+
+Donors that count the same copies make the same plan. Where their counts or clocks differ, or a period is longer than a draw's minute, it degrades to the fourth option, and no further.
+
+## What keeps disks from filling
+
+The small side of a partition sees what the survivors of a disaster see, so no rule can tell them apart. The rule bounds the cost instead. Any copy may take the first half of a disk, which a tracker would fill with spare copies too.
+The second half takes only a second or third copy, and only while the model still averages two of its three. With five copies placed at random, that holds down to about 42% of the donors.
+So a side that is smaller never passes half of a disk, and a larger one adds less than one copy of the model there, as a tracker on that side would. The last 5% is never used.
+
+The price is that a swarm which really loses more than that at once heals only into first halves, such as those of new donors.
+
+A quorum of the donors seen lately was the other candidate. A new donor has seen none, names are free, and it would stop repair on the very night when half of the donors fail.
+
+Fourth and fifth copies do not wait for absent donors, as a tracker's do for 2 to 15 minutes. Those are shorter than a night, and with no seed the spare copies are all the margin that there is.
+
+## Why no deputies
+
+A deputy would be a trusted donor that becomes a tracker when none answers. Repair and joining now need none. What is left is `status`, `leave` and relayed connections.
+An operator who trusts a donor that far can [add it as a tracker](../docs/guide/operate.md#add-a-tracker), which also takes the root key. A deputy would differ only in being dormant, and would add a rule for when to wake, which a partition makes wrong.
+And a deputy helps only the operator who thought of it in time. `leave` with no anchor is a question of [whom to trust](whom-to-trust.md), and a tracker does not answer it.
+
+## The result
+
+The real programs ran on loopback, each in a /24 of its own, on three busy cores. There were 40 donors with room for ten copies in all, and 1,005 slices. From the moment that `host` was killed, one donor was killed every 3.3 s,
+which is 15% in an "hour" of 20 s. A new one joined in its place, by an invite that a random donor had just printed, and that named only that donor. The programs' own clocks were not sped up, so their 150 s of settling is over seven such hours.
+
+| build | hours | slices lost | fewest copies at any kill | new donors that were still empty |
+|---|--:|--:|--:|---|
+| old donors count only after 90 s | 6 | 17 | 0 | up to 16 |
+| all count after 5 s; a new donor waits 5 s for the catalogue, and 5 s to count | 9, stopped | 0 | 1 | 3 to 5 |
+| a new donor waits 1 s and 2.5 s | 16 so far | 0 | 2 | 2 or 3 |
+
+A plan among 3,000 donors and 400,000 slices, with one donor in 40 gone, allocated 213 MB and took 12 s on a busy core (`BenchmarkUnledPlan`). So models are planned in groups of 50,000 slices.
+A period is then 8 minutes. Nothing larger than 40 donors has run on the real programs, and NAT only as refused dials in one test.
+
+## Wrong guesses
+
+- **That old donors could sit out a grace while new ones repaired.** Nobody dialled the new ones, so they took themselves to be behind NAT, and waited for plans that nobody made. Now all count after 5 s, and only copying waits.
+- **That a donor which will not copy yet should offer no room.** The swarm then looks nearly full, and the tracker's rule of thrift stops the new donors' spare copies. This was seen by reading, and not in a run.
+- **That a draw could be among names.** Four networks with a hundred names each would win nearly every draw. A network is now drawn first.
+
+## Invites
+
+Members ride behind the first tracker's addresses, where earlier programs stop reading, so a new invite works with an old program. `kestrel invite` asks each donor for its consent at that moment, which also shows that it is alive.
+So consent is stored nowhere, and cannot be forged at second hand. A donor's own folder names that donor without a setting: its owner is the one who asks, is told so, and chooses whom to give the invite.
+Members are not chosen by age, since a donor's word on that is free. `share` prints its link before there is any donor, and the public page asks nobody, so neither names members.
