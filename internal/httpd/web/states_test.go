@@ -83,21 +83,21 @@ func TestASecondTabFollowsAReply(t *testing.T) {
 	second.await(".assistant", "textContent", "word 0")
 	goOn <- struct{}{}
 	second.await(".assistant", "textContent", "word 1")
+	close(goOn)
+	second.await("footer", "textContent", "1 token")
 }
 
-// stepwise is a chatter that says a word, and another for each of steps, and never ends.
+// stepwise is a chatter that says a word, and another for each of steps, until that is closed.
 type stepwise struct {
 	api.Chatter
 	steps chan struct{}
 }
 
-func (s stepwise) Chat(ctx context.Context, _ string, _ engine.Request, out chatter.Callbacks) (engine.Result, error) {
+func (s stepwise) Chat(_ context.Context, _ string, _ engine.Request, out chatter.Callbacks) (engine.Result, error) {
 	for n := 0; ; n++ {
 		out.Piece(engine.Piece{Content: fmt.Sprintf("word %d ", n)})
-		select {
-		case <-s.steps:
-		case <-ctx.Done():
-			return engine.Result{}, ctx.Err()
+		if _, goesOn := <-s.steps; !goesOn {
+			return engine.Result{ReplyTokens: 1}, nil
 		}
 	}
 }
