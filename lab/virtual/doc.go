@@ -5,7 +5,7 @@
 // moves all the clocks on, one window at a time:
 //
 //  1. A window is as long as the shortest path, so no packet that is sent in one can arrive in it.
-//  2. The Net wakes each node that has a timer or a packet due. They run side by side, on as many cores as there are.
+//  2. The Net wakes each node that has a timer or a packet due. They run side by side, the busiest first, on as many cores as there are.
 //  3. A node puts what it sends through its own uplink, and leaves it in shared memory with its time of arrival.
 //  4. In the next window the receiver takes it, and puts it through its own downlink in the order of time and sender.
 //

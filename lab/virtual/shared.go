@@ -44,9 +44,8 @@ type header struct {
 	window      uint64
 	from, until time.Duration
 
-	_ [cacheLineBytes]byte
-	// running is how many nodes have yet to finish the window. The runner sleeps on it.
-	running atomic.Uint32
+	_    [cacheLineBytes]byte
+	rota rota
 	// arenaUsed is how much of this window's arena has been taken.
 	arenaUsed atomic.Uint64
 	_         [cacheLineBytes]byte
@@ -69,8 +68,10 @@ type site struct {
 	_                                   [cacheLineBytes]byte
 	bulkReceived                        int64
 
-	// awake is 1 from when the runner wakes the node until that has finished the window. The node sleeps on it.
-	awake atomic.Uint32
+	// duty is idle, queued or awake. The node sleeps on it.
+	duty atomic.Uint32
+	// inRota is the node whose place in the rota is this site's number.
+	inRota int
 	// next is when the node next has work, apart from its inbox.
 	next time.Duration
 	// orders and notes count the messages that the runner has sent to the node's process, and that it has sent back.
@@ -136,25 +137,3 @@ func at[T any](memory []byte, offset int) *T { return (*T)(unsafe.Pointer(&memor
 
 // bytesOf returns the memory of a value that holds no pointer.
 func bytesOf[T any](v *T) []byte { return unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)) }
-
-// finishWindow records that a node has done its part of the window, unless that is known already.
-func (s *shared) finishWindow(id int) {
-	if s.sites[id].awake.CompareAndSwap(1, 0) && s.running.Add(^uint32(0)) == 0 {
-		wake(&s.running)
-	}
-}
-
-// These are the operations of futex(2).
-const (
-	futexWait = 0
-	futexWake = 1
-)
-
-// sleepWhile waits until a word is woken, unless it no longer has the given value. It may also return early.
-func sleepWhile(word *atomic.Uint32, value uint32) {
-	_, _, _ = unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(word)), futexWait, uintptr(value), 0, 0, 0)
-}
-
-func wake(word *atomic.Uint32) {
-	_, _, _ = unix.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(word)), futexWake, 1, 0, 0, 0)
-}

@@ -73,9 +73,7 @@ func (s *Stack) Noted() { s.wire.site.notes++ }
 func (s *Stack) drive(start func()) {
 	w := &s.wire
 	for {
-		for w.site.awake.Load() == 0 {
-			sleepWhile(&w.site.awake, 0)
-		}
+		w.awaitDuty(w.id)
 		s.mu.Lock()
 		w.beginWindow()
 		s.mu.Unlock()
@@ -85,7 +83,7 @@ func (s *Stack) drive(start func()) {
 			start()
 			w.site.next = s.playWindow()
 		}
-		w.finishWindow(w.id)
+		w.finishDuty(w.id)
 	}
 }
 
