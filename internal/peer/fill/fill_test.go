@@ -56,3 +56,28 @@ func TestOnlyAFlatlyRoutedModelIsFilled(t *testing.T) {
 		})
 	}
 }
+
+func TestAFirstPromptStartsTheFillWhileItUsesNearlyEveryExpert(t *testing.T) {
+	p := New(Shape{FirstExpert: 10, Layers: 8, Experts: 16}, DefaultHorizonTokens)
+	p.BeginTurn()
+	filling := false
+	for layer, step := range []struct {
+		picked int
+		want   bool
+	}{{11, false}, {16, true}, {13, true}, {4, false}, {16, true}} {
+		review := false
+		for expert := range step.picked {
+			review = p.Used(10+16*layer+expert) || review
+		}
+		if review {
+			filling = p.Slices() != nil
+		}
+		if filling != step.want {
+			t.Errorf("after layer %d, filling is %v", layer, filling)
+		}
+	}
+	// The reply needs nothing new, which ends the fill.
+	if p.Token(); !p.Token() || p.Slices() != nil {
+		t.Error("the prompt's verdict outlasted a token of the reply")
+	}
+}

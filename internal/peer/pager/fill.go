@@ -81,11 +81,11 @@ func (f *Filler) beginTurn(m *manifest.Manifest) {
 }
 
 func (f *Filler) used(m *manifest.Manifest, refs []manifest.Ref) {
-	f.update(m, func(state *filling) bool {
+	f.update(m, func(state *filling) (review bool) {
 		for _, ref := range refs {
-			state.policy.Used(int(ref.Index))
+			review = state.policy.Used(int(ref.Index)) || review
 		}
-		return false
+		return review
 	})
 }
 
