@@ -24,7 +24,7 @@ A fill of a model whose chats keep to a few hot experts is nearly all waste: a c
 | **how often a token of the reply needs an expert that is new to it** | taken |
 
 That rate, over the experts still unused, gives the chance that one of them is used in the next 250 tokens. The fill runs while that is over a half. The prompt is left out, since its tokens
-come in one pass. So nothing is filled before a chatter's second token, and its first token cannot be delayed. The gaps in a prompt are few and short, so little is lost by that.
+come in one pass. We took the gaps in a prompt for few and short, but they cost [a trained model](trained-models.md#against-downloading-first) 3 to 4 s. So a first prompt that uses three quarters of the experts starts the fill too.
 
 ## Trials
 

@@ -1,6 +1,6 @@
 # The first models that others trained
 
-**Decision.** Granite 3.1 1B-A400M is the trained model of the tests and of the README's figures. The forecast of a first chat's download now depends on how many of its experts a token uses. This stands.
+**Decision.** Granite 3.1 1B-A400M is the trained model of the tests and of the README's figures. The forecast of a first chat's download now depends on how many of its experts a token uses, and a first prompt that uses three quarters of them starts the fill. This stands.
 
 ## The problem
 
@@ -45,14 +45,36 @@ This agrees with [the small model that we trained](drafting-ahead.md). Leaving o
 
     sudo go test -run '^$' -bench 'ATrainedModelsFirstReply/seed/(download|both)' -benchtime 1x ./test
 
-These are the seconds for a reply of 260 tokens on an empty disk, with real packets from one seed, in three alternating runs. Three cores ran the seed, the links and the engine's three threads.
+These are the seconds for a reply of 260 tokens on an empty disk, with real packets from one seed, in three runs. Three cores ran the seed, the links and the engine's three threads.
 
-| link | Kestrel: first token | whole reply | downloading first: first token | whole reply |
-|---|---|---|---|---|
-| 300 Mbit/s | 45.0, 43.6, 42.9 | 55.8, 54.1, 53.8 | **39.4, 39.2, 39.2** | **46.1, 44.7, 44.6** |
-| 1,000 Mbit/s | **19.4, 21.2, 21.8** | **29.4, 31.3, 32.8** | 26.6, 26.7, 27.0 | 32.9, 32.6, 34.3 |
+| link | | first token | whole reply |
+|---|---|---|---|
+| 300 Mbit/s | downloading first | **39.4, 39.2, 39.2** | **46.1, 44.7, 44.6** |
+| | Kestrel, with no fill in a prompt | 45.0, 43.6, 42.9 | 55.8, 54.1, 53.8 |
+| | Kestrel | 40.5, 40.4, 40.5 | 66.5, 56.3, 53.5 |
+| 1,000 Mbit/s | downloading first | 26.6, 26.7, 27.0 | 32.9, 32.6, 34.3 |
+| | Kestrel, with no fill in a prompt | 19.4, 21.2, 21.8 | 29.4, 31.3, 32.8 |
+| | Kestrel | **18.0, 17.2, 16.6** | **26.4, 26.5, 28.4** |
 
-**With such a model, a plain download wins wherever it fills the link.** It did not fill the gigabit, over one connection. An earlier round, which shared its cores with tests, took 90 and 77 s with Kestrel, and 53 and 34 without.
+The first two rows of each link alternated. The third came later, on a busier machine, where one more run with no fill took 42.7 and 53.4 s, and 22.4 and 35.2.
+An earlier round, which shared its cores with tests, took 90 and 77 s with Kestrel, and 53 and 34 without.
 
-At 300 Mbit/s, the bytes of the first token take about 35 s. The rest is probably the link standing idle at each of 24 layers, since [the fill](filling-the-link.md) waits for the reply's second token.
-That page took the gaps in a prompt for few and short. A fill during prompts, where the forecast says that nearly all experts are needed, has not been tried.
+**With such a model, a plain download still wins wherever it fills the link.** It did not fill the gigabit, over one connection.
+
+[The fill](filling-the-link.md) used to wait for the reply's second token, so the link stood idle at each of 24 layers. It now also runs while a first prompt has used three quarters of the experts in the layers so far.
+That gains 3 to 4 s of the first token. We expected the whole reply to gain as much, and at 300 Mbit/s it gained nothing. One run's text, counted twice a second, shows where its 13 s after the first token go:
+
+| seconds | |
+|--:|---|
+| 4 | the last tenth of the model arrives, and few tokens come |
+| 7.5 | tokens come at two thirds of the file's pace. Three spinning threads share three cores with the node here, so this may be the benchmark's doing |
+| 1.5 | `run` checks and syncs its files before it exits. The download is written nowhere |
+
+A forecast from the prompt's length would start sooner, but the length is itself a guess: Granite's template adds a system message to a question of two words.
+
+**In a crowd it gains nothing.** In the simulation, `flat-half` is unchanged for six seeds, since its one layer has none ahead. With its experts as 8 layers of 16, these are the p99 ratios. That was not run on packets.
+
+| seed | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|--:|--:|--:|--:|--:|--:|
+| no fill in a prompt | 1.89 | 1.57 | 2.53 | 2.22 | 2.16 | 1.53 |
+| as it is | 1.88 | 1.57 | 2.73 | 2.27 | 2.14 | 1.52 |
