@@ -22,10 +22,11 @@ func (f *filler) beginTurn() {
 	f.tokens = 0
 }
 
-func (f *filler) use(refs []manifest.Ref) {
+func (f *filler) use(refs []manifest.Ref) (review bool) {
 	for _, ref := range refs {
-		f.policy.Used(int(ref.Index))
+		review = f.policy.Used(int(ref.Index)) || review
 	}
+	return review
 }
 
 // writeUpTo has the engine write tokens until the turn has the given number. Each pass through the model yields one token.
@@ -36,12 +37,19 @@ func (c *chat) writeUpTo(tokens int) {
 		c.node.sched.Token(c.model.id)
 		review = f.policy.Token() || review
 	}
-	if !review || !c.node.w.Settings.IdleFetch {
+	if review {
+		c.reviewFill()
+	}
+}
+
+// reviewFill gives the scheduler an up-to-date list of the slices to fetch while the downlink is idle.
+func (c *chat) reviewFill() {
+	if !c.node.w.Settings.IdleFetch {
 		return
 	}
 	var rest []uint32
 	if c.hasRoomForAll(c.model) {
-		rest = f.policy.Slices()
+		rest = c.filler.policy.Slices()
 	}
 	c.node.sched.Fill(c.model.id, rest)
 }
