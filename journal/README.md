@@ -120,6 +120,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [choosing-models](choosing-models.md): A donor that wants only some models.
 - [trackers-plan-deletions](trackers-plan-deletions.md): Should trackers plan deletions, with donors only vetoing?
 - [large-donors](large-donors.md): A donor with terabytes.
+- [repair-without-trackers](repair-without-trackers.md): Repair with no tracker: a roll call, and one plan that everybody makes.
 
 ## Trust and abuse
 
