@@ -54,6 +54,8 @@ type Request struct {
 	// OnAcquire, if it is not nil, is told each group of slices that the engine acquires for this request, just
 	// before the engine waits for them. It is not sent to another process with the request.
 	OnAcquire func(slices []int) `json:"-"`
+	// Patient means that a person sees what the chat waits for, and can stop it. It then outlasts an outage of its weights' sources.
+	Patient bool `json:",omitempty"`
 	// Unsaved means that the conversation's context must not be written to the disk.
 	Unsaved bool
 	// KeepAlive, if it is given, changes how long the model stays loaded after its last chat. A negative time means no limit.

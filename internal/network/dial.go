@@ -38,6 +38,8 @@ var ErrNoPath = errors.New("no direct path through NAT to the peer")
 type DialOptions struct {
 	// AllowRelay lets a tracker relay the connection if there is no other path.
 	AllowRelay bool
+	// OnlyDirect leaves out the ways through NAT, so that the dial fails as soon as the peer's addresses have.
+	OnlyDirect bool
 }
 
 // Dial makes a new connection to a peer. Success proves that the peer is alive, but a peer that
@@ -55,6 +57,10 @@ func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts D
 
 	to = h.introducers.address(to)
 	r := h.connector.routeTo(to)
+	if opts.OnlyDirect {
+		r.reverse = false
+		r.punch = false
+	}
 	p, path, err := h.connector.connect(ctx, to, r, protocol)
 	mayRelay := opts.AllowRelay && ctx.Err() == nil
 	if err != nil && mayRelay {

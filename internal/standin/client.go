@@ -194,6 +194,16 @@ func (c *Client) noteQuestion() (outage bool) {
 	return c.noteContact(inTouch, c.askedAt)
 }
 
+// endGrace has a chatter turn to stand-ins at once, if it has no tracker. It is for when the trackers have just had their chance.
+func (c *Client) endGrace() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if latest := time.Now().Add(-chatterGrace); c.lostAt.After(latest) {
+		c.lostAt = latest
+		c.tendSoon()
+	}
+}
+
 func (c *Client) tendSoon() {
 	select {
 	case c.wake <- struct{}{}:

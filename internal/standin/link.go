@@ -97,7 +97,7 @@ func (l *link) dialAndServe() error {
 	defer tasks.Wait()
 	defer l.stop()
 	host := l.client.cfg.Host
-	conn, err := host.Dial(l.ctx, l.peer, network.StandIn, network.DialOptions{})
+	conn, err := host.Dial(l.ctx, l.peer, network.StandIn, network.DialOptions{OnlyDirect: true})
 	if other, ok := errors.AsType[*transport.WrongPeerError](err); ok && l.seed {
 		return errors.Join(err, l.askSuccessor(other.Answered))
 	}
@@ -105,9 +105,6 @@ func (l *link) dialAndServe() error {
 		return err
 	}
 	defer conn.Close()
-	if conn.Path() != network.Direct {
-		return errors.New("the peer cannot be dialled directly, so it cannot stand in for the trackers")
-	}
 	l.stream = newStream(conn)
 	l.introducer = host.AddIntroducer(conn, l.seed, l.stream.signal)
 	defer l.introducer.Close()

@@ -338,6 +338,7 @@ func (c *Client) awaitSeed(ctx context.Context) bool {
 	const poll = 10 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, seedPatience)
 	defer cancel()
+	c.endGrace()
 	for c.seedLink() == nil {
 		worthWaiting := !c.cfg.Trackers.InTouch() && c.hasUntriedSeed()
 		if !worthWaiting || !ctxtime.Sleep(ctx, poll) {

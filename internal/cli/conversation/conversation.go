@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"unicode"
@@ -85,6 +86,7 @@ func (c *Conversation) Hold(ctx context.Context, prompt string) error {
 	if prompt == "" {
 		typed := editor.New(c.HistoryPath, c.IsPrivate)
 		defer typed.Close()
+		c.Request.Patient = progress.IsTerminal(os.Stdin) && progress.IsTerminal(c.Notes)
 		return c.interact(ctx, typed)
 	}
 	return c.turn(ctx, c.Request.Messages, prompt)

@@ -84,6 +84,9 @@ func (d *download) String() string {
 		if last.WebWaitS > 0 {
 			return fmt.Sprintf("%s · the web server allows no requests for another %s · %s", head, Roughly(last.WebWaitS), tail)
 		}
+		if last.NoTracker {
+			head += " · no tracker answers"
+		}
 		return fmt.Sprintf("%s · looking for a source for %s · %s", head, Roughly(last.at.Sub(d.lastProgressAt).Seconds()), tail)
 	}
 

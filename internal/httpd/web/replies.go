@@ -9,6 +9,8 @@ import (
 	"runtime/debug"
 	"sync"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 )
 
 const (
@@ -65,7 +67,7 @@ func (s *Replies) begin(w http.ResponseWriter, r *http.Request, api http.Handler
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	ctx, stop := context.WithCancel(context.WithoutCancel(r.Context()))
+	ctx, stop := context.WithCancel(chatter.AsPatient(context.WithoutCancel(r.Context())))
 	id := r.PathValue("id")
 	begun := &reply{header: make(http.Header), stop: stop, changed: make(chan struct{})}
 	switch kept := s.add(id, begun); kept {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -87,6 +88,10 @@ func (c *Chatter) saveWeights(ctx context.Context, m *manifest.Manifest, reply a
 // compute has the chosen version of a model compute the reply. If it returns errSuperseded, nothing has been passed to out.
 func (c *Chatter) compute(ctx context.Context, chosen choice, req engine.Request, out Callbacks) (reply attempt, err error) {
 	m := chosen.version
+	var begun atomic.Bool
+	if req.Patient || ctx.Value(patientKey{}) != nil {
+		ctx = persisting(ctx, func() bool { return c.resolver.mayReturn(m) && (begun.Load() || !c.resolver.hasFallback(chosen)) })
+	}
 	watched, commit, stop := untilSuperseded(ctx, func() bool { return c.resolver.superseded(chosen) })
 	defer stop()
 	defer func() {
@@ -122,6 +127,7 @@ func (c *Chatter) compute(ctx context.Context, chosen choice, req engine.Request
 				return err
 			}
 			reply.begun = true
+			begun.Store(true)
 			endWait()
 			c.resolver.reportVersion(m, out)
 		}

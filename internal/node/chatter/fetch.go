@@ -98,7 +98,7 @@ func (f *fetcher) fetch(ctx context.Context, class wire.Class, evict bool, refs 
 	if evict {
 		download = f.cfg.Exchange.Fetch
 	}
-	err := download(ctx, class, refs...)
+	err := persist(ctx, func() error { return download(ctx, class, refs...) })
 	if _, noHolder := errors.AsType[*exchange.NoHolderError](err); !noHolder {
 		return err
 	}

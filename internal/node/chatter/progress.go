@@ -27,6 +27,8 @@ type Progress struct {
 	FirstToken *estimate.FirstToken
 	// ShutOut is the reason why the trackers refuse this chatter, or is empty if they accept it.
 	ShutOut string
+	// NoTracker means that no tracker answers.
+	NoTracker bool
 	// Unconfirmed means that no tracker has confirmed that the chatter's catalogue is the newest.
 	Unconfirmed bool
 	// HasWithdrawn means that the catalogue tells of a withdrawn model, whose name the chatter may not know.
@@ -46,6 +48,7 @@ func (c *Chatter) Progress(context.Context) (Progress, error) {
 		Saving:        c.fetcher.saving.Load() > 0,
 		WebWaitS:      stats.WebWait.Seconds(),
 		FirstToken:    c.FirstToken(),
+		NoTracker:     !c.cfg.Trackers.InTouch(),
 		Unconfirmed:   !c.cfg.Trackers.Fresh(),
 		HasWithdrawn:  c.cfg.Metadata.Catalog().HasWithdrawn,
 	}

@@ -40,12 +40,9 @@ func (c *RollCall) dialAndTalk(ctx context.Context, r *roster, to contact) (*acc
 	if to.namedBy.IsValid() && !network.PermitHearsay(c.cfg.Host, to.namedBy, to.ID, netip.MustParseAddrPort(to.Addrs[0])) {
 		return nil, errHearsay
 	}
-	conn, err := c.cfg.Host.Dial(ctx, to.Peer, network.RollCall, network.DialOptions{})
+	conn, err := c.cfg.Host.Dial(ctx, to.Peer, network.RollCall, network.DialOptions{OnlyDirect: true})
 	if err != nil {
 		return nil, err
-	}
-	if conn.Path() != network.Direct {
-		return nil, errors.Join(network.ErrNoPath, conn.Close())
 	}
 	return c.talk(ctx, r, conn, true)
 }
