@@ -62,6 +62,8 @@ A period is then 8 minutes. Nothing larger than 40 donors has run on the real pr
 - **That old donors could sit out a grace while new ones repaired.** Nobody dialled the new ones, so they took themselves to be behind NAT, and waited for plans that nobody made. Now all count after 5 s, and only copying waits.
 - **That a donor which will not copy yet should offer no room.** The swarm then looks nearly full, and the tracker's rule of thrift stops the new donors' spare copies. This was seen by reading, and not in a run.
 - **That a draw could be among names.** Four networks with a hundred names each would win nearly every draw. A network is now drawn first.
+- **That only a wrong proof need count against a donor.** A liar could hang up on each challenge that it could not answer, and stay counted by the visits that had none. An unanswered challenge now has the whole list sampled afresh, and a second counts as a lie.
+- **That the period could simply grow with the names.** One network's 8,000 names would have stretched it to 17 minutes. A network now adds at most 10 s.
 
 ## Invites
 

@@ -19,6 +19,10 @@ const (
 	// donorsPerRound and slicesPerRound bound the traffic of a roll call. With more donors or more copies than these, a round takes longer.
 	donorsPerRound = 40
 	slicesPerRound = 100_000
+	// maxNetworkRounds is the most that one network adds to that, however many names and slices it has.
+	maxNetworkRounds = 2
+	// dialsPerTick is how many dials to one network may begin at a time.
+	dialsPerTick = 2
 	// maxCalm is how many times as long the pause between visits grows while nothing changes.
 	maxCalm = 8
 	// redialEvery is how many pauses may pass before a donor that comes visiting is dialled too, to see that it still can be.
@@ -62,6 +66,8 @@ type member struct {
 	haste    float64
 	dialing  bool
 	failures int
+	// unproved counts the challenges in a row that the member has left unanswered.
+	unproved int
 	// liedAt is when the member last failed a proof.
 	liedAt time.Time
 }
@@ -99,11 +105,15 @@ func (r *roster) period() time.Duration {
 }
 
 func (r *roster) periodLocked() time.Duration {
-	var rounds float64
+	byNetwork := make(map[netip.Prefix]float64)
 	for _, m := range r.members {
 		if m.account != nil {
-			rounds += 1.0/donorsPerRound + float64(m.account.held.count())/slicesPerRound
+			byNetwork[m.network] += 1.0/donorsPerRound + float64(m.account.held.count())/slicesPerRound
 		}
+	}
+	var rounds float64
+	for _, share := range byNetwork {
+		rounds += min(share, maxNetworkRounds)
 	}
 	return time.Duration(max(rounds, 1) * float64(r.round))
 }
@@ -164,9 +174,12 @@ func (r *roster) due(now time.Time) (contacts []contact) {
 	}
 	// Donors that have answered go first, so that made-up ones cannot hold them up.
 	slices.SortFunc(waiting, func(a, b *member) int { return b.heardAt.Compare(a.heardAt) })
+	begun := make(map[netip.Prefix]int)
 	for _, m := range waiting {
-		if all < maxVisits && dialing[m.network] < maxVisitsPerNetwork {
+		networkMay := dialing[m.network] < maxVisitsPerNetwork && begun[m.network] < dialsPerTick
+		if all < maxVisits && networkMay {
 			all++
+			begun[m.network]++
 			dialing[m.network]++
 			m.dialing = true
 			contacts = append(contacts, m.contact)
@@ -253,7 +266,11 @@ func (r *roster) noteVisitor(id wire.PeerID, a *account, err error, now time.Tim
 
 // hear takes a member's account, and reports whether it counts. The lock must be held.
 func (r *roster) hear(m *member, a *account, err error, now time.Time) bool {
-	if errors.Is(err, audit.ErrDisproved) {
+	if errors.Is(err, errUnproved) {
+		m.unproved++
+	}
+	if errors.Is(err, audit.ErrDisproved) || m.unproved >= goneAfter {
+		m.unproved = 0
 		m.liedAt = now
 		r.uncount(m, now)
 	}
@@ -264,6 +281,7 @@ func (r *roster) hear(m *member, a *account, err error, now time.Time) bool {
 		r.changedAt = now
 	}
 	m.account = a
+	m.unproved = 0
 	m.network = network.SubnetOf(a.from.Addr())
 	m.heardAt = now
 	m.haste = rand.Float64() / 4
@@ -310,11 +328,11 @@ func (r *roster) trim(now time.Time) {
 	}
 }
 
-// proved returns the slices that a donor has claimed before, without failing a proof.
+// proved returns the slices that a donor has claimed before, unless it has left a challenge unanswered since.
 func (r *roster) proved(id wire.PeerID) holdings {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if m := r.members[id]; m != nil && m.account != nil {
+	if m := r.members[id]; m != nil && m.account != nil && m.unproved == 0 {
 		return m.account.held
 	}
 	return nil

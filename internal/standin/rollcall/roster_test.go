@@ -82,3 +82,32 @@ func TestADonorBehindNATTakesOnlyWhatMostNetworksAndItsOwnCountAgreeOn(t *testin
 		t.Errorf("the donor takes %+v, want only a repair of slice 1", share)
 	}
 }
+
+func TestADonorCannotHangUpOnEveryProofThatItLacks(t *testing.T) {
+	now := time.Now()
+	r := newRoster(wire.PeerID{}, DefaultRound, false, now)
+	id := wire.PeerID{1}
+	r.noteVisitor(id, accountFrom(1, 10), nil, now)
+	r.noteVisitor(id, nil, errUnproved, now)
+	if len(r.view(now).donors) != 1 || r.proved(id) != nil {
+		t.Error("after one broken visit, the donor must still count, and must prove its whole list afresh")
+	}
+	r.noteVisitor(id, nil, errUnproved, now)
+	r.noteVisitor(id, accountFrom(1, 10), nil, now)
+	if len(r.view(now).donors) != 0 {
+		t.Error("a donor counts though it has left two challenges in a row unanswered")
+	}
+}
+
+func TestOneNetworksManyNamesNeitherSlowARollCallNorDrawItsDials(t *testing.T) {
+	now := time.Now()
+	r := newRoster(wire.PeerID{}, DefaultRound, false, now)
+	for i := range 1000 {
+		a := accountFrom(1, 1000)
+		a.Port = 4100
+		r.noteVisitor(wire.PeerID{1, byte(i >> 8), byte(i)}, a, nil, now)
+	}
+	if period, dials := r.period(), len(r.due(now)); period > 2*DefaultRound || dials != dialsPerTick {
+		t.Errorf("the period is %v, and %d dials are due at once", period, dials)
+	}
+}

@@ -16,7 +16,10 @@ import (
 // visitTimeout bounds a visit. It allows for long lists, and for proofs from a slow disk.
 const visitTimeout = audit.Timeout
 
-var errHearsay = errors.New("the address is a volunteer's word, and may not be dialled now")
+var (
+	errHearsay  = errors.New("the address is a volunteer's word, and may not be dialled now")
+	errUnproved = errors.New("the donor has not proved the slices that it was asked for")
+)
 
 // An account is what one donor has said of itself in a visit. It is not changed once it is in a roster.
 type account struct {
@@ -132,7 +135,11 @@ func (d *dialogue) examine() error {
 	if d.roster != nil {
 		samples = d.heard.held.samples(d.roster.proved(d.conn.Remote()), d.cfg.Metadata)
 	}
-	return audit.ExamineInline(d, d.reader, samples)
+	err := audit.ExamineInline(d, d.reader, samples)
+	if err != nil && len(samples) > 0 {
+		return fmt.Errorf("%w: %w", errUnproved, err)
+	}
+	return err
 }
 
 func (d *dialogue) prove() error {
