@@ -24,7 +24,7 @@ func largeTypes() map[string]int {
 		"internal/model/publish.Folder":      128,
 		"internal/network.Host":              65,
 		"internal/node/chatter.Chatter":      67,
-		"internal/peer/donor.Donor":          134,
+		"internal/peer/donor.Donor":          133,
 		"internal/peer/exchange.Exchange":    69,
 		"internal/peer/schedule.downloader":  78,
 		"internal/peer/trackerclient.Client": 97,
