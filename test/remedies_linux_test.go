@@ -197,7 +197,10 @@ func TestTheRootKeyUndoesAStolenSigningKey(t *testing.T) {
 	}
 	forged.Models = nil
 	check(t, forge(catalog.EpochVersions-2))
-	eventually(t, "a donor has heard", func() bool { return !strings.Contains(donors[0].on.run("list"), model) })
+	eventually(t, "a donor has heard", func() bool {
+		offered, _, _ := strings.Cut(donors[0].on.run("list"), "DONATED COPIES")
+		return !strings.Contains(offered, model)
+	})
 	forged.Seeds, forged.Closed = nil, true
 	forged.BannedNetworks = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
 	check(t, forge(catalog.EpochVersions-1))
