@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-commons/kestrel/lab/packetlink"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
 const (
@@ -143,7 +146,7 @@ func (c *carrier) deliver(s *site) {
 			continue
 		}
 		c.lag.add(now - f.due)
-		count(f)
+		packetlink.Count(&f.from.meter, &s.meter, s.Role == scenario.Chatter, len(f.payload), f.packetBytes)
 		c.headers = f.appendHeaders(c.headers[:0])
 		_, _ = unix.Writev(s.tun, [][]byte{c.headers, f.payload}) // A packet that cannot be written is lost, as any packet may be.
 	}

@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/lab/link"
 	"github.com/kestrel-commons/kestrel/lab/netns"
+	"github.com/kestrel-commons/kestrel/lab/packetlink"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
@@ -28,6 +28,7 @@ const port = 4100
 // Net is the links of one run. Its methods take the plan's node IDs, and may be
 // called concurrently.
 type Net struct {
+	packetlink.Opaque
 	dir      string
 	internet *netns.Internet
 	sites    []*site
@@ -53,13 +54,13 @@ func Create(dir string, p *plan.Plan) (*Net, error) {
 	return n, nil
 }
 
-// check refuses a scenario that needs scaled weights or misbehaving nodes, which only emulated links support.
+// check refuses a scenario that needs scaled weights or misbehaving nodes, which only emulated and virtual links support.
 func check(p *plan.Plan) error {
 	switch {
 	case p.Scenario.Scale != 1:
 		return errors.New("kernel links cannot tell weights from other bytes, so they need scale: 1")
 	case slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return n.Misbehaviour != scenario.Honest }):
-		return errors.New("kernel links run the real program, which cannot misbehave; use emulated links")
+		return errors.New("kernel links run the real program, which cannot misbehave; use virtual or emulated links")
 	}
 	return nil
 }
@@ -130,38 +131,16 @@ func (n *Net) Cut(ids []int) (heal func()) {
 	return link.Cut(&n.cutting, ids, func(id int) *atomic.Uint64 { return &n.sites[id].side })
 }
 
-// Counts estimates what the link of node id has carried. The packets are
-// encrypted, so the payload of large ones stands for weights, also when it
-// arrives twice. Distinct bytes are unknown, and zero.
-func (n *Net) Counts(id int) link.Counts {
-	c := n.sites[id].meter.counts()
-	if n.sites[id].Role == scenario.Tracker { // A tracker stores no weights, so all that it sent was relayed.
-		c.Relayed = c.WeightsSent
-		c.WeightsSent = 0
-	}
-	return c
-}
+// Counts estimates what the link of node id has carried.
+func (n *Net) Counts(id int) link.Counts { return n.sites[id].meter.Counts(n.sites[id].Role) }
 
 // Queues returns what the queues of node id have done since the clock started.
 func (n *Net) Queues(id int) link.Queues {
 	s := n.sites[id]
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return link.Queues{
-		AddedDelays: slices.Clone(s.addedDelays),
-		Packets:     s.up.offered + s.down.offered, Overflowed: s.up.overflowed + s.down.overflowed,
-		UpBacklog: s.up.backlog(n.backbone.now()), DownBacklog: s.down.backlog(n.backbone.now()),
-	}
+	return packetlink.Report(slices.Clone(s.addedDelays), &s.up.Queue, &s.down.Queue, n.backbone.now())
 }
-
-// DistinctSent returns nothing, since packets do not show what they carry.
-func (*Net) DistinctSent(int) map[manifest.Ref]int64 { return nil }
-
-// Assigned returns nothing, since a tracker's orders cannot be read from encrypted packets.
-func (*Net) Assigned(int) map[manifest.Ref]bool { return nil }
-
-// Reported takes every copy on a disk as reported, since a donor's reports cannot be read from encrypted packets.
-func (*Net) Reported(int) func(manifest.Ref) bool { return func(manifest.Ref) bool { return true } }
 
 // Lag returns the 99th percentile of how late the backbone passed packets on.
 func (n *Net) Lag() time.Duration { return n.backbone.lag.p99() }

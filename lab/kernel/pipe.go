@@ -3,20 +3,13 @@
 package kernel
 
 import (
-	"math/rand/v2"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/lab/plan"
+	"github.com/kestrel-commons/kestrel/lab/packetlink"
 )
 
-const (
-	// wirePerPayload makes a link's rate what a speed test would show: a full
-	// packet of 1,500 bytes carries 1,448 of TCP's payload.
-	wirePerPayload = 1500.0 / 1448
-
-	// longestBatch is the most of a link's time whose packets arrive together.
-	longestBatch = time.Millisecond
-)
+// longestBatch is the most of a link's time whose packets arrive together.
+const longestBatch = time.Millisecond
 
 // flight is a batch on its way through the links.
 type flight struct {
@@ -26,80 +19,39 @@ type flight struct {
 	due time.Duration
 }
 
-// pipe is one direction of a link: random loss, then a drop-tail queue that is
-// served at the link's rate, then the delay. It has no clock, and works out each
-// packet's fate as it enters. Until it is shaped it passes everything at once.
+// pipe is one direction of a link, with the packets that are in its queue or its delay.
 type pipe struct {
-	// byteTime is how many nanoseconds the link takes to send one byte.
-	byteTime      float64
-	buffer, delay time.Duration
-	lossShare     float64
-	rng           *rand.Rand
-
-	// free is when the pipe's queue will be empty.
-	free time.Duration
+	packetlink.Queue
 	// flights holds the batches in the pipe, in the order in which they come out.
 	flights []flight
 	// head is the index of the first entry of flights that has yet to come out of the pipe.
 	head int
-
-	// busy is how long the link has spent sending packets since the last probe.
-	busy time.Duration
-	// offered and overflowed count the packets that came to the queue, and those that were dropped because it was full.
-	offered, overflowed int64
 }
-
-func (p *pipe) shape(l plan.Link, mbit float64) {
-	p.byteTime = 8e3 / (mbit * wirePerPayload)
-	p.buffer = time.Duration(l.BufferMs * float64(time.Millisecond))
-	p.delay = time.Duration(l.DelayMs * float64(time.Millisecond))
-	p.lossShare = l.LossPercent / 100
-}
-
-// backlog is how long a packet that came now would wait in the queue.
-func (p *pipe) backlog(now time.Duration) time.Duration { return max(0, p.free-now) }
 
 // enter takes in a batch that was sent at some time between earliest and latest.
 // The queue counts from the first, so that reading late causes no overflow, and
 // the delay from the second, so that no packet is ever early.
 func (p *pipe) enter(f flight, earliest, latest time.Duration) {
-	p.free = max(p.free, earliest)
 	first := 0
-	began := p.free
+	began := max(p.Free, earliest)
 	launch := func(end int) {
 		if end > first {
-			p.flights = append(p.flights, flight{f.part(first, end), f.from, f.to, max(p.free, latest) + p.delay})
+			p.flights = append(p.flights, flight{f.part(first, end), f.from, f.to, max(p.Free, latest) + p.Delay})
 		}
 		first = end
-		began = p.free
+		began = max(p.Free, earliest)
 	}
 	packets := f.packets()
 	for i := range packets {
 		switch {
-		case !p.admit(f.wireBytes(i), latest):
+		case !p.Admit(f.wireBytes(i), earliest, latest):
 			launch(i)
 			first = i + 1
-		case p.free-began >= longestBatch:
+		case p.Free-began >= longestBatch:
 			launch(i + 1)
 		}
 	}
 	launch(packets)
-}
-
-// admit queues one packet, unless it is lost or the queue is full.
-func (p *pipe) admit(wireBytes int, now time.Duration) bool {
-	if p.lossShare > 0 && p.rng.Float64() < p.lossShare {
-		return false
-	}
-	p.offered++
-	if p.backlog(now) > p.buffer {
-		p.overflowed++
-		return false
-	}
-	took := time.Duration(float64(wireBytes) * p.byteTime)
-	p.free += took
-	p.busy += took
-	return true
 }
 
 // leave returns the next flight that is due by now, if any.

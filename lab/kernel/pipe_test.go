@@ -16,8 +16,9 @@ import (
 func offer(l plan.Link, mbit float64) (gotMbit float64, longest time.Duration) {
 	const packetBytes, headerBytes, seconds = 1448, 52, 10
 	b := batch{headers: make([]byte, virtioBytes+headerBytes), payload: make([]byte, 10*packetBytes), packetBytes: packetBytes}
-	p := pipe{rng: rand.New(rand.NewPCG(1, 2))}
-	p.shape(l, l.UpMbit)
+	var p pipe
+	p.Seed(rand.New(rand.NewPCG(1, 2)))
+	p.Shape(l, l.UpMbit)
 	gap := time.Duration(float64(len(b.payload)) * 8e3 / mbit)
 	for now := time.Duration(0); now < seconds*time.Second; now += gap {
 		p.enter(flight{batch: b}, now, now)

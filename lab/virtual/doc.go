@@ -12,5 +12,5 @@
 // So nothing that a node sees depends on the cores, or on what else the machine does. Between windows every node
 // sleeps, and only then does the runner change a link, or start or kill a process.
 //
-// The links are those of package kernel. docs/contributing/links.md says what is and is not played.
+// The links are the same as kernel links' (package packetlink). docs/contributing/links.md says what is and is not played.
 package virtual

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-commons/kestrel/lab/packetlink"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
@@ -63,10 +64,8 @@ type site struct {
 
 	// inboxes hold, for each arena, the offset of the packet that was last left there for this site, or zero.
 	inboxes [2]atomic.Uint64
-	// These fields count the payload of this site's that has arrived, at other sites and here.
-	bulkSent, bulkToChatters, smallSent atomic.Int64
-	_                                   [cacheLineBytes]byte
-	bulkReceived                        int64
+	meter   packetlink.Meter
+	_       [cacheLineBytes]byte
 
 	// duty is idle, queued or awake. The node sleeps on it.
 	duty atomic.Uint32
@@ -77,7 +76,7 @@ type site struct {
 	// orders and notes count the messages that the runner has sent to the node's process, and that it has sent back.
 	orders, notes int
 
-	up, down pipe
+	up, down packetlink.Queue
 	_        [cacheLineBytes]byte
 }
 

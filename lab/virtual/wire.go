@@ -7,15 +7,14 @@ import (
 	"slices"
 	"time"
 	"unsafe"
+
+	"github.com/kestrel-commons/kestrel/lab/packetlink"
 )
 
 const (
 	mtuBytes        = 1500
 	udpHeaderBytes  = 28
 	maxPayloadBytes = mtuBytes - udpHeaderBytes
-
-	// bulkBytes is the least payload that is taken for weights.
-	bulkBytes = 1000
 )
 
 // An envelope says where a packet goes, and when.
@@ -64,15 +63,12 @@ type wire struct {
 
 // send puts a packet that consists of head and body through the uplink, and leaves it for its receiver.
 func (w *wire) send(e envelope, to int32, head, body []byte, now time.Duration) {
-	if !w.site.carries(&e) {
-		return
-	}
-	sent, ok := w.site.up.pass(int(e.wireBytes), now)
-	if !ok || to == nowhere {
+	up := &w.site.up
+	if !w.site.carries(&e) || !up.Admit(int(e.wireBytes), now, now) || to == nowhere {
 		return
 	}
 	receiver := &w.sites[to]
-	e.due = sent + w.site.up.delay
+	e.due = up.Free + up.Delay
 	e.length = uint16(len(head) + len(body))
 	arena := w.arenas[w.window%2]
 	offset := w.reserve(parcelBytes + int(e.length))
@@ -107,15 +103,13 @@ func (w *wire) beginWindow() {
 	arrived := 0
 	for ; arrived < len(w.coming) && w.coming[arrived].due < w.until; arrived++ {
 		k := w.coming[arrived]
-		ok := w.isReachedBy(int(k.from.node)) && w.site.carries(&k.envelope)
-		if ok {
-			k.due, ok = w.site.down.pass(int(k.wireBytes), k.due)
-		}
-		if !ok {
+		sender := int(k.from.node)
+		if !w.isReachedBy(sender) || !w.site.carries(&k.envelope) || !w.site.down.Admit(int(k.wireBytes), k.due, k.due) {
 			w.recycle(k)
 			continue
 		}
-		w.count(k)
+		k.due = w.site.down.Free
+		packetlink.Count(&w.sites[sender].meter, &w.site.meter, w.site.isChatter, int(k.payloadBytes), int(k.payloadBytes))
 		w.queued.push(k)
 	}
 	w.coming = slices.Delete(w.coming, 0, arrived)
@@ -132,7 +126,7 @@ func (w *wire) collect() {
 		k := w.newPacket()
 		k.envelope = at[parcel](arena, offset).envelope
 		// This delay comes before the queue, which changes no packet's fate, and makes a window twice as long.
-		k.due += w.site.down.delay
+		k.due += w.site.down.Delay
 		copy(k.bytes(), arena[offset+parcelBytes:])
 		w.coming = append(w.coming, k)
 	}
@@ -162,20 +156,6 @@ func (w *wire) bySender(arena []byte, newest int) []int {
 
 func (w *wire) isReachedBy(sender int) bool {
 	return w.sites[sender].side.Load() == w.site.side.Load() && w.unpunchable[w.id*w.nodes+sender] == 0
-}
-
-func (w *wire) count(k *packet) {
-	sender := &w.sites[k.from.node]
-	bytes := int64(k.payloadBytes)
-	if bytes < bulkBytes {
-		sender.smallSent.Add(bytes)
-		return
-	}
-	sender.bulkSent.Add(bytes)
-	w.site.bulkReceived += bytes
-	if w.site.isChatter {
-		sender.bulkToChatters.Add(bytes)
-	}
 }
 
 func (w *wire) newPacket() *packet {
