@@ -137,6 +137,26 @@ func TestFieldsAreRefusedAtEveryDepth(t *testing.T) {
 	}
 }
 
+func TestContentUnderAWrongNameIsNotTakenForANote(t *testing.T) {
+	const message, function = `"messages": [{"role": "user", %q: "a"}]`, `"tools": [{"type": "function", "function": {"name": "f", %q: {"a": 1}}}]`
+	for _, test := range []struct{ path, fields, names string }{
+		{chatPath, message, "message prompt value body image_url input_audio video video_url file document documents experimental_attachments"},
+		{ollamaPath, message, "message prompt"},
+		{chatPath, `"messages": [{"role": "user", "content": [{"type": "text", "text": "a", %q: "b"}]}]`, "value image_url"},
+		{chatPath, `"messages": [{"role": "tool", "tool_call_id": "1", %q: "a"}]`, "result response"},
+		{messagesPath, `"messages": [{"role": "user", "content": [{"type": "tool_result", "tool_use_id": "1", %q: "a"}]}]`, "result"},
+		{responsesPath, `"input": [{"type": "function_call_output", "call_id": "1", %q: "a"}]`, "result"},
+		{chatPath, function, "params properties"},
+	} {
+		for name := range strings.FieldsSeq(test.names) {
+			fields := fmt.Sprintf(test.fields, name)
+			if w := postFields(handler(says(nil)), test.path, fields); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), name) {
+				t.Errorf("%s %s: got %d", test.path, fields, w.Code)
+			}
+		}
+	}
+}
+
 func TestReferencesCannotMakeARequestLargerThanItsLimit(t *testing.T) {
 	h := handler(says(nil, strings.Repeat("x", 1<<17)))
 	id := messageID(postFields(h, responsesPath, `"input": "hello"`))

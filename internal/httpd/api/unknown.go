@@ -17,7 +17,9 @@ var bookkeeping = regexp.MustCompile(`^(_|x_)|^(user|tags|headers|priority|timeo
 
 // contentNames are the names that one API or another gives to a part of a conversation, or of a tool's definition.
 const contentNames = "content text parts name audio image images files attachments thinking reasoning reasoningcontent prefix partial " +
-	"functioncall toolcalls toolcallid toolsetname tools function arguments args input output description parameters inputschema schema strict"
+	"functioncall toolcalls toolcallid toolsetname tools function arguments args input output description parameters inputschema schema strict " +
+	"message prompt value body result response params properties imageurl inputaudio video videourl file document documents " +
+	"experimentalattachments"
 
 // onByDefault are the names of other servers' settings that ask for something when they are false.
 const onByDefault = "addgenerationprompt addspecialtokens skipspecialtokens dosample preservethinking clearthinking think reasoning " +
