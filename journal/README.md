@@ -139,6 +139,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [ancestors-reach-the-last-agreement](ancestors-reach-the-last-agreement.md): How a catalogue shows its descent after any number of changes.
 - [which-side-of-a-fork-is-stale](which-side-of-a-fork-is-stale.md): Which side of a fork is the stale one.
 - [a-stolen-key-is-judged-by-name](a-stolen-key-is-judged-by-name.md): A stolen key is judged by its name, and not by its epoch.
+- [catalogue-as-records](catalogue-as-records.md): Should the catalogue be a set of signed records?
 
 ## A volunteer's machine
 
