@@ -25,6 +25,7 @@ The record is a file named by the manifest's hash, which holds the manifest. The
 ## The migration
 
 The first design noted in the chatter's folder that the migration was done. A drive of slices that was away at the upgrade would then have come back unprotected. The note now lies beside the slices, and the store asks for the record whenever it finds slices, before it can evict one.
+A version that is complete only because it was imported in place does not count. It did at first, and once its file was gone, a chat with it filled a small cache with slices that could not be evicted, and failed.
 The note is written last, and only if every swarm's library could be read.
 
 ## What it costs

@@ -24,7 +24,7 @@ func (c *Cache) StopKeeping(version *manifest.Manifest) { c.changeKept(nil, reta
 // loadKept is called whenever slices have been found in the folder, before any of them can be evicted.
 func (c *Cache) loadKept() {
 	if s := c.store; s.opts.LoadKept != nil {
-		c.changeKept(s.opts.LoadKept(s.Dir(), s.Imports.Knows), nil)
+		c.changeKept(s.opts.LoadKept(s.Dir(), s.Imports.locate), nil)
 	}
 }
 

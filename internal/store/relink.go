@@ -266,10 +266,21 @@ func (im *Imports) warnOfAbsent() {
 
 // Knows reports whether the store has a slice, or has imported it from a file that may be away just now.
 func (im *Imports) Knows(h manifest.Hash) bool {
+	cached, imported := im.locate(h)
+	return cached || imported
+}
+
+// A Locator reports whether a store has its own file of a slice, and whether the slice has been imported from one of the user's.
+type Locator func(manifest.Hash) (cached, imported bool)
+
+// locate is a Locator. It counts an imported file that is away.
+func (im *Imports) locate(h manifest.Hash) (cached, imported bool) {
 	s := im.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.index.entries[h] != nil || slices.ContainsFunc(im.tables, func(t *linkTable) bool { return t.byHash[h] != nil })
+	e := s.index.entries[h]
+	linked := e != nil && e.link != nil
+	return e != nil && !linked, linked || slices.ContainsFunc(im.tables, func(t *linkTable) bool { return t.byHash[h] != nil })
 }
 
 // ImportedFrom reports whether a file has been imported, and returns the slices that it has. Any of them may have no other

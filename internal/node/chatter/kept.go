@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -38,9 +37,9 @@ func (r KeptRecord) path(m *manifest.Manifest) string {
 }
 
 // Load implements store.Options.LoadKept. It also migrates the folder of an earlier Kestrel.
-func (r KeptRecord) Load(slicesDir string, hasSlice func(manifest.Hash) bool) retain.Kept {
+func (r KeptRecord) Load(slicesDir string, locate store.Locator) retain.Kept {
 	models, err := swarmdir.InUse(string(r), "")
-	kept, migrated := r.read(slicesDir, models, hasSlice)
+	kept, migrated := r.read(slicesDir, models, locate)
 	if migrated {
 		return kept
 	}
@@ -54,8 +53,8 @@ func (r KeptRecord) Load(slicesDir string, hasSlice func(manifest.Hash) bool) re
 }
 
 // read returns the kept versions, given the models in the chatter's libraries. An earlier Kestrel did not record how a version came, so
-// until its folder has been migrated, each complete one counts.
-func (r KeptRecord) read(slicesDir string, models []*manifest.Manifest, hasSlice func(manifest.Hash) bool) (kept retain.Kept, migrated bool) {
+// until its folder has been migrated, each one that it may have saved counts.
+func (r KeptRecord) read(slicesDir string, models []*manifest.Manifest, locate store.Locator) (kept retain.Kept, migrated bool) {
 	files, listErr := os.ReadDir(r.dir())
 	_, markErr := os.Stat(filepath.Join(slicesDir, migratedFile))
 	migrated = listErr == nil && markErr == nil
@@ -64,9 +63,8 @@ func (r KeptRecord) read(slicesDir string, models []*manifest.Manifest, hasSlice
 		recorded[file.Name()] = true
 	}
 	for _, m := range models {
-		lacks := func(i int) bool { return !hasSlice(m.Slice(i).Hash) }
-		leftComplete := !migrated && !slices.ContainsFunc(allSlices(m), lacks)
-		if (recorded[m.Hash().String()] || leftComplete) && !kept.Has(m) {
+		isKept := recorded[m.Hash().String()] || (!migrated && looksSaved(m, locate))
+		if isKept && !kept.Has(m) {
 			kept = append(kept, m)
 		}
 		delete(recorded, m.Hash().String())
@@ -78,6 +76,21 @@ func (r KeptRecord) read(slicesDir string, models []*manifest.Manifest, hasSlice
 		}
 	}
 	return kept, migrated
+}
+
+// looksSaved reports whether a version is complete, unless that is so only because all of it has been imported.
+func looksSaved(m *manifest.Manifest, locate store.Locator) bool {
+	allCached := true
+	allImported := true
+	for i := range m.Len() {
+		cached, imported := locate(m.Slice(i).Hash)
+		if !cached && !imported {
+			return false
+		}
+		allCached = allCached && cached
+		allImported = allImported && imported
+	}
+	return allCached || !allImported
 }
 
 // write makes a version's file durable. On a full disk it leaves out the copy of the manifest.
@@ -102,7 +115,7 @@ func (r KeptRecord) checkFit(slicesDir string, models []*manifest.Manifest, file
 			sizes[f.Slice.Hash] = int64(f.Slice.Bytes)
 		}
 	}
-	kept, _ := r.read(slicesDir, models, func(h manifest.Hash) bool { return sizes[h] > 0 || imported(h) })
+	kept, _ := r.read(slicesDir, models, func(h manifest.Hash) (bool, bool) { return sizes[h] > 0, imported(h) })
 	var keptBytes int64
 	for hash, bytes := range sizes {
 		if kept.Covers(hash) {

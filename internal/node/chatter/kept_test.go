@@ -111,6 +111,14 @@ func TestAChatEvictsNothingThatTheOwnerHasSaved(t *testing.T) {
 			u.restart()
 			u.restart()
 		},
+		"an earlier version's folder, and an import whose file then goes": func(u *user) {
+			u.fill(u.model)
+			_, file := copyInto(u.t, "downloads", u.swarm.File)
+			must(u.Import(u.t.Context(), u.model, file))(u.t)
+			u.downgrade()
+			u.restart()
+			must(0, os.Remove(file))(u.t)
+		},
 		"a migration that was killed": func(u *user) {
 			u.fill(u.model)
 			u.downgrade()
@@ -256,6 +264,20 @@ func TestOnlyAskingForAWholeModelKeepsIt(t *testing.T) {
 		t.Fatalf("the export left only %d slices", held)
 	}
 	u.wantKept(s.Model, false)
+}
+
+func TestAnUpgradeDoesNotKeepAModelThatWasOnlyImported(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: chatRoom})
+	must(0, u.chat(u.model, "hello"))(t)
+	_, file := copyInto(t, "downloads", s.File)
+	must(u.Import(t.Context(), u.model, file))(t)
+	u.downgrade()
+	u.restart()
+	u.wantKept(s.Model, false)
+	must(0, os.Remove(file))(t)
+	must(0, u.chat(u.model, longPrompt()))(t)
 }
 
 func TestTwoPullsThatJustFitRunTogether(t *testing.T) {
