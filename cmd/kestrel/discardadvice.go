@@ -71,7 +71,8 @@ func discardAdvice(fileless []catalog.Model) string {
 		names = append(names, fmt.Sprintf("and %d older", more))
 	}
 	return fmt.Sprintf("Put the old files back at their paths, add disk, or run `kestrel discard`. "+
-		"That gives up the last copies of each old version whose file is gone: %s.", strings.Join(names, ", "))
+		"That gives up the last copies of every old version whose file is gone or has changed, here or on its web server. "+
+		"At least these are gone: %s.", strings.Join(names, ", "))
 }
 
 func totalBytes(models []catalog.Model) (bytes int64) {

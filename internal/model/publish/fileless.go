@@ -7,12 +7,17 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 )
 
-// Fileless returns the versions that c has retired, and that have neither their files nor a web address, the latest first. The seed
-// cannot prove those, so donors keep them until a discard, which then gives up their last copies.
+// Fileless returns the versions that c has retired, and that are known to have lost their files, the latest first. No origin
+// can prove those, so donors keep them until a discard, which then gives up their last copies. It reads no weights and asks no web server.
 func Fileless(f *Folder, c catalog.Catalog) (fileless []catalog.Model) {
 	var takenPaths []string
-	// A path holds the latest version that has been published from it.
+	// A path or a web address holds the latest version that has been published from it.
 	hasFiles := func(m catalog.Model) bool {
+		if m.URL != "" {
+			taken := slices.Contains(takenPaths, m.URL)
+			takenPaths = append(takenPaths, m.URL)
+			return !taken
+		}
 		source, err := f.source(m)
 		if err != nil {
 			return false
@@ -34,7 +39,7 @@ func Fileless(f *Folder, c catalog.Catalog) (fileless []catalog.Model) {
 		if i := slices.IndexFunc(entries, func(entry catalog.Model) bool { return entry.Manifest == r.Manifest }); i >= 0 {
 			m = entries[i]
 		}
-		if !c.IsStaged(m.ID()) && m.URL == "" && !hasFiles(m) {
+		if !c.IsStaged(m.ID()) && !hasFiles(m) {
 			fileless = append(fileless, m)
 		}
 	}

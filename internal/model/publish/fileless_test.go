@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
@@ -21,6 +22,27 @@ func TestAVersionIsFilelessIfItsFileIsGoneOrHasBecomeAnothers(t *testing.T) {
 	check(t, os.WriteFile(f.modelPath(overwritten, filesSuffix), must(os.ReadFile(f.modelPath(listed, filesSuffix))), 0o644))
 	got := Fileless(f, must(f.Catalog()))
 	if want := []manifest.Hash{overwritten, cut, deleted}; !slices.Equal(manifestsOf(got), want) || got[0].Bytes == 0 {
+		t.Errorf("the fileless versions are %v, want %v", got, want)
+	}
+}
+
+// renamed is a source that goes by another address.
+type renamed struct {
+	gguf.Source
+	address string
+}
+
+func (r renamed) Name() string { return r.address }
+
+func TestAVersionIsFilelessIfItsWebAddressHasBecomeAnothers(t *testing.T) {
+	f := newFolder(t)
+	var versions []manifest.Hash
+	for i, address := range []string{"https://example.org/1/m.gguf", "https://example.org/m.gguf", "https://example.org/m.gguf"} {
+		site := serveModel(t, tiny(uint64(i+1)).Write(t), true)
+		open := func(string) (gguf.Source, error) { return renamed{must(site.open(site.address)), address}, nil }
+		versions = append(versions, must(f.PublishURL(t.Context(), address, open, Options{Name: "m"})).Manifest)
+	}
+	if got, want := manifestsOf(Fileless(f, must(f.Catalog()))), versions[1:2]; !slices.Equal(got, want) {
 		t.Errorf("the fileless versions are %v, want %v", got, want)
 	}
 }
