@@ -10,6 +10,9 @@ On a drive that refused `chmod`, nothing started. On exFAT through FUSE, which a
 | refuse the drive | large models are kept on just such drives |
 | **keep the secret among the user's settings, with a pointer on the drive** | chosen for a node. A drive that moves to another machine gives a volunteer a new identity |
 
+A service that root installs can write nowhere in a home folder. At first it therefore did not start on such a drive, and lost the node's identity as it tried. Its unit now gives it a folder of systemd's in place of the user's settings.
+One that runs as a user cannot see a key in that user's home, and gets a new identity once. The unit was checked with `systemd-analyze verify`, and not run under systemd.
+
 The swarm's own keys cannot be replaced, and a backup of the folder must have them. So `init` refuses such a drive instead.
 
 Whether a drive protects a file is found by making one and looking at its mode, and at the folders above. The error of `chmod` says nothing: a share that is mounted for one user refuses it, and is safe.

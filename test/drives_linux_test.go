@@ -72,3 +72,18 @@ func TestADriveWithoutPermissionsGetsNoSecret(t *testing.T) {
 	})
 	newMachine(t).withoutPermissions().begin("init", "127.0.0.1:1").fail("keeps no permissions")
 }
+
+func TestAStartThatCannotReachItsSecretsKeepsTheNodesKey(t *testing.T) {
+	t.Parallel()
+	m := newSwarm(t).volunteer().withoutPermissions()
+	m.run("pull", model)
+	pointerFile := filepath.Join(m.data, "chatter", "identity.key")
+	pointer := string(readFile(t, pointerFile))
+	// The settings are hidden and cannot be written, as for a confined service.
+	const script = `mount -t tmpfs -o ro none "$XDG_CONFIG_HOME" && exec "$@"`
+	m.spawn(exec.Command("unshare", "--mount", "sh", "-c", script, "sh", kestrel, "pull", model)).fail("cannot be saved elsewhere")
+	m.run("pull", model)
+	if now := string(readFile(t, pointerFile)); now != pointer {
+		t.Errorf("the key's file says %q, and said %q", now, pointer)
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -19,6 +18,11 @@ func readOrMakeKey(dir string) (ed25519.PrivateKey, error) {
 	if key, err := ReadKey(dir); !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
+	return makeKey(dir)
+}
+
+// makeKey gives the node in dir a new key. If that fails, any earlier key's file is as it was.
+func makeKey(dir string) (ed25519.PrivateKey, error) {
 	key := catalog.NewSigner()
 	text, err := key.PEM()
 	if err != nil {
@@ -51,10 +55,7 @@ func keyFor(role wire.Role, dir string) (ed25519.PrivateKey, error) {
 	key, err := readOrMakeKey(dir)
 	isVolunteer := role == wire.Chatter || role == wire.Donor
 	if errors.Is(err, errDamagedKey) && isVolunteer {
-		if err := os.Remove(filepath.Join(dir, KeyFile)); err != nil {
-			return nil, err
-		}
-		return readOrMakeKey(dir)
+		return makeKey(dir)
 	}
 	return key, err
 }

@@ -131,6 +131,11 @@ func (s Service) unit(asRoot bool) string {
 		confinement = rootConfinement
 		add("ReadWritePaths", "", s.Writable...)
 	}
+	if asRoot { // The user's own settings are out of reach, so durable.WriteSecret needs another folder to fall back on.
+		add("StateDirectory", "", s.Name)
+		confinement += "StateDirectoryMode=0700\n"
+		add("Environment", "XDG_CONFIG_HOME=/var/lib/", s.Name)
+	}
 	return strings.Replace(systemdUnit, "CONFINEMENT", confinement, 1)
 }
 

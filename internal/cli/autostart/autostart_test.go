@@ -22,6 +22,17 @@ func TestRootsServiceCanWriteOnlyInItsFolder(t *testing.T) {
 	}
 }
 
+func TestRootsServiceHasAFolderForSecrets(t *testing.T) {
+	for _, user := range []string{"", "somebody"} {
+		unit := Service{Name: "kestrel-x", User: user}.unit(true)
+		for _, line := range []string{`StateDirectory="kestrel-x"`, "StateDirectoryMode=0700", `Environment="XDG_CONFIG_HOME=/var/lib/kestrel-x"`} {
+			if !strings.Contains(unit, "\n"+line+"\n") {
+				t.Errorf("the unit lacks %s:\n%s", line, unit)
+			}
+		}
+	}
+}
+
 func TestRootsServiceCannotOpenADisksDevice(t *testing.T) {
 	if unit := (Service{}).unit(true); !strings.Contains(unit, "\nDeviceAllow=char-* rw\n") || strings.Contains(unit, "block-") {
 		t.Errorf("the unit allows block devices:\n%s", unit)
