@@ -24,8 +24,8 @@ import (
 const keptDir = "kept"
 
 // migratedFile says that the versions which an earlier Kestrel left complete have their files in keptDir. It lies beside the slices,
-// so that a drive which was away at the upgrade is migrated when it is back.
-const migratedFile = "kept-migrated"
+// so that a drive which was away at the upgrade is migrated when it is back. Only a slice has a name with no dot there.
+const migratedFile = "kept.migrated"
 
 // A KeptRecord is a chatter's data folder, as the record of which versions are kept.
 type KeptRecord string

@@ -40,7 +40,7 @@ func (u *user) path(names ...string) string {
 func (u *user) downgrade() {
 	u.Close()
 	must(0, os.RemoveAll(u.path("kept")))(u.t)
-	must(0, os.Remove(u.path(node.SlicesDir, "kept-migrated")))(u.t)
+	must(0, os.Remove(u.path(node.SlicesDir, "kept.migrated")))(u.t)
 }
 
 func (u *user) wantKept(m *manifest.Manifest, want bool) {
