@@ -1,7 +1,8 @@
-"""more.py SEED SECONDS RECORD [load.py's flags] [--lan] [--restores]: load.py with further requests and faults. check.py judges RECORD.
+"""more.py SEED SECONDS RECORD [load.py's flags] [--lan] [--restores] [--no-trackers]: load.py with further requests and faults. check.py judges RECORD.
 
 It adds partial cuts, hung disks, too few file descriptors, damaged catalogues and manifests, changed caches, paused trackers, requests to frozen
-nodes, power cuts straight after a turn, moves, a seed whose files are away, new signing keys and, with --restores, restores of the operator's folder."""
+nodes, power cuts straight after a turn, moves, a seed whose files are away, new signing keys and, with --restores, restores of the operator's folder.
+With --no-trackers, the timed repair is one among donors, with the seed and every tracker dead."""
 import contextlib
 import fcntl
 import glob
@@ -181,6 +182,30 @@ class Run(load.Run):
         t.join()
         for t in self.faults:
             t.join()
+
+    def repair_trial(self):
+        if "--no-trackers" not in sys.argv:
+            return super().repair_trial()
+        load.calm.set()
+        time.sleep(30)
+        with contextlib.suppress(kit.SetUp):
+            net.wait_for("rest", self.at_rest, 90)
+        rested, began = bool(self.at_rest()), time.time()
+        for n in self.trackers:
+            self.strike(n, self.restart, 240, disk="same", how=signal.SIGKILL)
+        time.sleep(30)
+        # Up to six donors die, so that many slices are short and none is lost.
+        needed = {s for v in self.listed.values() for s in self.slices[v]}
+        held = {n: {x[:12] for x in os.listdir(f"{n.dir}/donor/slices") if "." not in x} for n in self.donors}
+        dead = []
+        for n in self.rng.sample(self.donors[2:], 12):
+            if len(dead) < 6 and needed <= set().union(*[held[x] for x in self.donors if x is not n and x not in dead]):
+                dead.append(n)
+                self.strike(n, self.restart, 210, disk="same", how=signal.SIGKILL)
+        note("no trackers", began=began, rested=rested, dead=[n.name for n in dead])
+        for t in self.faults:
+            t.join()
+        load.calm.clear()
 
     def alone(self):
         for n, path, version in self.moved + [(owner, *x) for owner in self.all for x in owner.imported]:
