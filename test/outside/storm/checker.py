@@ -350,6 +350,8 @@ class Judge:
             return excuse("its engine was killed")
         if self.hit(node, a, b, "full") and re.search("no room|no space|leave room", error):
             return excuse("its disk was full")
+        if self.lacks_room_beside_kept(e, name, error):
+            return excuse("it had no room beside kept models (C2)")
         if self.hit(node, a, b, "pause") and "pause" in error:
             return excuse("paused by its owner")
         if "in use by another kestrel" in error and (self.hit(node, a, b) or any(c is not e and c["node"] == node and c["began"] <= b and c["t"] >= a for c in self.of["command"])):
@@ -358,6 +360,11 @@ class Judge:
             return excuse("it was banned, and told so")
         listed = [c["listed"].get(name) for c in self.may_know(node, a, b)]
         wanted = model if "@" in model else pinned
+        if "cannot tell whether the swarm has" in error:  # It lacks the version, and only a tracker may deny that (A12).
+            self.check("B12", b - a >= 59, "gave up early", e, error)
+            if all(self.linked(node, t, max(a, b - 60), b) < 20 for t in TRACKERS) or self.lied(a, b):
+                return excuse("no tracker was in reach for 20 s of the last 60 (A3)")
+            return self.check(promise, False, "could not tell though a tracker was in reach", e, f"{model}: {error}")
         if "no such version" in error:
             gave = [x["began"] for x in self.of["turn"] if x["node"] == node and x["t"] < a and x["seen"]["done"] and x["seen"]["version"] == model]
             if gave and any(self.kept(node, "chatter", h, gave[-1], b) for h in self.slices[model]) and not self.removed(node, gave[-1], b) and not any(f.get("disk", "same") != "same" for f in self.hit(node, gave[-1], b)):
@@ -389,6 +396,20 @@ class Judge:
                 return excuse("no holder was in reach for 20 s of the last 60 (A3)")
             return self.check(promise, False, "failed though a holder was in reach", e, f"{holder} for {reach:.0f} s; {model}: {error}")
         self.check(promise, False, re.sub(r'[0-9a-f]{8,}\S*|\d+(\.\d+)?|"\S*"|/\S+', "_", error)[:110], e, f"{model}: {error}")
+
+    def lacks_room_beside_kept(self, e, name, error):
+        """Whether an error rightly blames kept models: their owner saved each, and the least that the work needs cannot fit beside them."""
+        node, a, b = e["node"], e["began"], e["t"]
+        blamed = re.search(r"this machine keeps \((.*?)\) take ([\d.]+) ?(\w?B), and only `kestrel rm`", error)
+        saved = {c["args"][1].split("@")[0] for c in self.of["command"] if c["node"] == node and c["began"] < b and {"--all", "--background", "--copy"} & set(c["args"])}
+        if not blamed or not saved >= set(blamed[1].split(", ")):
+            return False
+        theirs = {h for v, s in self.slices.items() if v.split("@")[0] in blamed[1].split(", ") for h in s}
+        taken = min(sum(self.size[h] for h in theirs), 1.05 * float(blamed[2]) * {"B": 1, "kB": 1e3, "MB": 1e6}[blamed[3]])
+        def need(slices):
+            dense = sum(s[1] for s in slices if s[2] == "dense")
+            return sum(s[1] for s in slices) if e.get("args", [0])[0] == "pull" else dense + max(s[1] for s in slices if s[2] != "dense")
+        return taken + max(need(v["slices"]) for version, v in self.versions.items() if version.startswith(name + "@")) > self.cap(node, "cache", a, b, min)
 
     def best_holder(self, node, name, wanted, error, b):
         """The longest time in a chat's last minute for which it could reach the seed, or a donor that had the slice, whichever version it was after."""
