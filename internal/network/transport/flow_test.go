@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/netip"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,6 +47,45 @@ func TestAConnectionTimesItsOwnAcknowledgements(t *testing.T) {
 				bytes, roundTrip := acks.takeAcks()
 				ackedBytes += bytes
 				timed = timed || roundTrip > 0
+			}
+		})
+	}
+}
+
+func TestAWriteThatWaitsForAcknowledgementsStillFails(t *testing.T) {
+	for name, end := range map[string]func(*Stream) error{
+		"at its deadline":          func(s *Stream) error { return s.SetWriteDeadline(time.Now()) },
+		"when the connection ends": func(s *Stream) error { return s.quic.raw.CloseWithError(0, "") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			key := newKey()
+			receiver := listen(t, key)
+			receiver.Accept(func(s *Stream) { go io.Copy(io.Discard, s) })
+			var cut atomic.Bool
+			path := lossyPath(t, receiver.Addr(), func(int) bool { return cut.Load() })
+			stream, err := listen(t, newKey()).DialQUIC(t.Context(), idOf(key), path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			paced := NewPacer(governor.Polite).Pace(stream, netip.MustParsePrefix("192.0.2.0/24"), false)
+			defer paced.Abort()
+			cut.Store(true)
+			failed := make(chan error, 1)
+			go func() {
+				_, err := paced.Write(make([]byte, 10<<20))
+				failed <- err
+			}()
+			time.Sleep(time.Second) // The window fills meanwhile.
+			if err := end(paced); err != nil {
+				t.Fatal(err)
+			}
+			select {
+			case err := <-failed:
+				if err == nil {
+					t.Error("the write succeeded")
+				}
+			case <-time.After(patience):
+				t.Error("the write is still waiting")
 			}
 		})
 	}
