@@ -49,12 +49,16 @@ type Set map[string]Preset
 
 // Load reads the presets in a file, which need not exist.
 func Load(path string) (Set, error) {
-	var set Set
-	raw, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(raw, &set)
+	// Every chat comes here, and looking needs no file descriptor, which a busy node may lack.
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return make(Set), nil
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	raw, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the presets: %w", err)
+	}
+	var set Set
+	if err := json.Unmarshal(raw, &set); err != nil {
 		return nil, fmt.Errorf("cannot read the presets in %s: %w; repair that file, or delete it", path, err)
 	}
 	if set == nil {
