@@ -17,34 +17,6 @@ func (l *lone) addVolunteer(number byte, chunksPerS int64, load float64, whole .
 	return l.byID[id]
 }
 
-func TestAChatWithOtherWorkLetsCancelledChunksArriveBeforeItAsksAgain(t *testing.T) {
-	for _, inBulk := range []bool{false, true} {
-		l := newLone()
-		d := l.download
-		ref := manifest.Ref{Index: 1}
-		silent := l.addVolunteer(2, 1000, 1, ref.Index)
-		l.Want(ref, wire.ClassDemand)
-		w := d.wants.byRef[ref]
-		d.ask(silent, w, w.all)
-		l.At(l.clock.Add(2 * time.Second))
-		quick := l.addVolunteer(3, 1000, 0, ref.Index)
-		d.turn.leads = false
-		d.turn.inBulk = inBulk
-		d.plan()
-		cancelled := w.all.Minus(silent.owes(w))
-		moved := quick.owes(w).Intersect(cancelled)
-		if cancelled.Empty() || moved.Empty() != inBulk {
-			t.Fatalf("in bulk: %v. %d chunks are cancelled, and %d asked again at once", inBulk, cancelled.Len(), moved.Len())
-		}
-		l.At(l.clock.Add(2900 * time.Millisecond))
-		d.plan()
-		d.refill(quick)
-		if inBulk && quick.owes(w).Intersect(cancelled).Empty() {
-			t.Error("the chunks are never asked for again")
-		}
-	}
-}
-
 func TestOnlyAnExtraCopyWithNoOtherSourceGetsTheWholeGuaranteedShare(t *testing.T) {
 	const batches = 4000
 	for elsewhere, share := range map[int64]float64{0: DefaultTuning().MinShare, 1: DefaultTuning().SpareCopyShare} {

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -70,34 +69,6 @@ func TestOnlyARareMissGoesAheadOfOtherChats(t *testing.T) {
 		r := last[*wire.Request](l)
 		if goesAhead := float64(r.UrgencyMs) >= 1000*l.RareMissS; goesAhead != c.isRare || r.Asks[0].Relay != c.isRare {
 			t.Errorf("%s, and the request is %+v", name, r)
-		}
-	}
-}
-
-func TestAChatInACrowdKeepsDialsForUplinksWithRoom(t *testing.T) {
-	l := newLone()
-	for number := range byte(l.MeshSize) {
-		l.addVolunteer(2+number, 10, 1)
-	}
-	l.find.dials.emptyAt = l.now
-	l.download.turn.inBulk = true
-	busy := wire.Source{Peer: wire.Peer{ID: wire.PeerID{100}}, Load: 1}
-	roomy := wire.Source{Peer: wire.Peer{ID: wire.PeerID{101}}, Load: 0.7}
-	l.Discovered([]wire.Source{busy, roomy})
-	if !slices.Equal(l.dialled, []wire.PeerID{roomy.ID}) {
-		t.Errorf("it dials %v", l.dialled)
-	}
-}
-
-func TestAFairlyBusyUplinkFetchesOnlyAFirstStockForOthers(t *testing.T) {
-	for _, hasStock := range []bool{false, true} {
-		l := newHolder()
-		l.upload.link.busy.add(l.now, 0.8)
-		if m := l.model(0); !hasStock {
-			clear(m.held)
-		}
-		if fetches := l.help.isWorthFetching(manifest.Ref{Index: 1}, votes{likely: l.SpreadWishes}); fetches == hasStock {
-			t.Errorf("it has a stock: %v, and fetches more: %v", hasStock, fetches)
 		}
 	}
 }

@@ -29,7 +29,6 @@ type overdue struct {
 // which costs nothing only while the downlink is idle. On a full downlink, a move must therefore gain much more.
 func (h *hedger) hedge() {
 	d := h.download
-	h.endWithdrawals()
 	if d.link.overCap(wire.ClassDemand) {
 		return
 	}
@@ -41,10 +40,6 @@ func (h *hedger) hedge() {
 		}
 		to, chunks := h.findTakeover(o, o.etaS-o.minGainS)
 		if to == nil {
-			continue
-		}
-		if h.canWait(o) {
-			h.withdraw(o, chunks)
 			continue
 		}
 		d.penalizeSilence(o.from, o.want)

@@ -3,15 +3,15 @@ package schedule
 import "slices"
 
 // Any chat is served at an idle uplink. To be served at a busy one, it needs the going rate, which is the urgency of the chats that
-// keep it busy. So a chat takes what it can from idle uplinks before it competes for the others (downlink.roomAt). And to a chat that
-// is much later than the going rate, a busy uplink is as good as an idle one. journal/going-rate.md says what each is worth.
+// keep it busy. So a chat takes what it can from idle uplinks before it competes for the others (downlink.roomAt).
+// journal/going-rate.md says what that is worth.
 
 // quoteS is how long a neighbour's stated urgency counts towards the going rate.
 const quoteS = 5.0
 
 // market knows the going rate in this node's part of the swarm.
 type market struct {
-	// goingRateS is the median urgency of the neighbours that are chatting. A liar who raises it only keeps others from outbidding.
+	// goingRateS is the median urgency of the neighbours that are chatting.
 	goingRateS float64
 	// crowded means that most of the neighbours' uplinks are busy. Only then is a fuller uplink worth a longer queue.
 	crowded bool
@@ -40,9 +40,6 @@ func (m *market) reprice(now instant, neighbours []*neighbour, busyLoad float64)
 
 // hasOtherChats reports whether any neighbour was chatting at the last call of reprice.
 func (m *market) hasOtherChats() bool { return len(m.quotes) > 0 }
-
-// outbids reports whether a chat with some urgency would be served ahead of those that keep the uplinks around this node busy.
-func (s *state) outbids(urgencyS float64) bool { return urgencyS > s.market.goingRateS+s.OutbidS }
 
 // isContested reports whether other chats compete for a source's uplink. An origin always counts as contested, since it is to be spared.
 func (s *state) isContested(n *neighbour) bool { return n.isOrigin() || n.load >= s.ContestedLoad }
