@@ -1,7 +1,7 @@
 # Idle uplinks first, and outbidding for busy ones
 
 **Decision.** A chat fills its downlink from idle uplinks before it competes for busy ones. A chat that is much later than its neighbours treats busy chatters as idle:
-it sends them its wishes, and they fetch early what their own chats are sure to need. This stands. It takes about a quarter off the p99 excess of a fifth of `launch-night`, and the aim was half.
+it sends them its wishes, and they fetch early what their own chats are sure to need. The first rule stands, and the second [has been deleted](rules-that-stopped-paying.md). Together they took about a quarter off the p99 excess of a fifth of `launch-night`, and the aim was half.
 The first rule is a clear gain. The second holds in [the whole swarm](#the-whole-swarm) too. [A second pass](the-peak.md) took up what is left.
 
 **Problem.** At the peak of `launch-night` only 82% of all uplink carried needed bytes, and each point is worth about 2 s of p99 excess. In launches of flat models, fast uplinks behind NAT

@@ -1,7 +1,7 @@
 # A launch's front, its rare misses and its last idle uplinks
 
 **Decision.** The holder of a scarce slice first sends what it has not yet passed to a fast uplink. A seed leaves wide gaps for a leader that all others follow. A rare miss goes
-ahead of bulk, and a full uplink gives way to it. A chat in a crowd dials uplinks that have room, and moves a late ask in two steps. This stands.
+ahead of bulk, and a full uplink gives way to it. A chat in a crowd dials uplinks that have room, and moves a late ask in two steps. The dials, the stock and the two steps [have been deleted](rules-that-stopped-paying.md).
 
 **Problem.** After [the last pass](the-peak.md), `launch-night` had three kinds of slow turn, and each hid a gain in the others: the front was 24 to 36 s late, the bulk 18 to 21 s, and
 chats with many lone misses over 20 s. The aim is a p99 excess of 17 s.

@@ -67,3 +67,21 @@ func TestFollowersHearWhenAnUplinkFillsAndWhenItHasRoomAgain(t *testing.T) {
 		t.Errorf("the follower of an idle uplink last heard of a load of %.2f", follower.heardLoad)
 	}
 }
+
+func TestAChatWishesOnlyAtNeighboursThatLackSomething(t *testing.T) {
+	n := newChatter(t)
+	holder := n.addHolder("holder", 2)
+	empty := n.addPeer("empty")
+	empty.connect()
+	n.BeginTurn()
+	for index := range layerSlices {
+		n.Want(ref(index), wire.ClassDemand)
+	}
+	n.run(time.Second, never) // The first wish goes out before the holder has said what it has.
+	holder.wished = false
+	empty.wished = false
+	n.run(3*time.Second, never)
+	if holder.wished || !empty.wished {
+		t.Errorf("the holder of the slice got a wish: %v. The other neighbour did: %v", holder.wished, empty.wished)
+	}
+}
