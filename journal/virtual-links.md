@@ -8,6 +8,21 @@ shortest path. This replaces [calibrated links](calibrated-links.md), and is the
 On `flat-machines`, kernel links gave a p99 excess of 69 and 91 s for two seeds where calibrated links gave 38 and 43, and the simulation 38 and 48. Neither ran the transport, and the cause lay
 between it and the scheduler. So a whole version was tuned on instruments that could not see its largest flaw. Kernel links can, but 35 nodes take 8 quiet cores and 40 GB of disk.
 
+## How well it agrees
+
+These are p99 and mean excess in seconds, for `flat-machines` with the product of 56a64e4b, and one run each. The figures of kernel links are from earlier runs of the whole program on a quiet machine.
+We adjusted nothing to fit them.
+
+| seed | kernel links | virtual links | difference |
+|--:|--:|--:|--:|
+| 171 | 69, 32 | 64.2, 30.3 | −7%, −5% |
+| 172 | 91, 39 | 90.9, 36.5 | 0%, −7% |
+| 9711 | 81, 37 | 77.8, 36.6 | −4%, −1% |
+| 9712 | 93, 35 | 89.2, 33.9 | −4%, −3% |
+| 9713 | 112, 48 | 100.8, 45.4 | −10%, −5% |
+
+The delay added to a home's link was 59 to 67 ms at p95, against 61 to 70. Virtual links are always a little kinder, as processors and disks that take no time should make them.
+
 ## One process for each what?
 
 | option | | |
@@ -17,9 +32,39 @@ between it and the scheduler. So a whole version was tuned on instruments that c
 | one process for each core | The plan. Nodes must be dealt out in advance, though their loads change, and a kill would still be pretended. | not built |
 | **one process for each node** | Linux balances the cores. Kills, crashes, restarts, profiles and each node's CPU and memory are real, and the runner hardly changes. A node runs a whole window with its own heap in the cache. | **kept** |
 
-The price is a context switch for each busy node in each window. With round trips of 60 ms that is 33 a second, and 3% of the CPU.
+The price is a context switch for each busy node in each window. With round trips of 60 ms that is 33 a second, and under 3% of the CPU.
 
 A window may be as long as the two delays of the shortest path, and not just one, because a fixed delay can be put before a first-in, first-out queue without changing any packet's fate.
+
+## What it costs
+
+`flat-machines` takes 12 minutes of CPU, and 3.3 minutes on five cores. For scale we ran `flat-crowd` with half its model (0.69 GB in 5 MB slices) and its arrivals over 400 s: 400 nodes, 680 turns, and 240 GB to chatters.
+It took **24.6 minutes on five cores** that other work partly shared, 91 minutes of CPU and 18 GB. No turn was wrong or failed.
+
+We noted each node's CPU time in each window. A window can be no shorter than its busiest node, nor than its work over the cores.
+
+| | that run | `flat-crowd` whole, its first 180 s |
+|---|--:|--:|
+| the nodes' CPU | 5,271 s | 1,819 s |
+| the least on 5 cores | 1,075 s | 373 s |
+| measured on 5 cores | 1,460 s | 507 s |
+| the least on 32 cores | 300 s | 135 s |
+| on 32 cores, if the busiest node always came last | 447 s | 187 s |
+| the runner's own work between windows | 7 s | 3 s |
+
+So on 32 cores that run should take 5 to 8 minutes, and the whole `flat-crowd`, if its 800 s or so go at the rate of those from 120 to 180, should take 13 to 19. **Neither has been run on 32 cores.**
+We took the seed to be what bounds a window. It is only a third of that bound: in most windows some other node is busier.
+
+A gigabyte to chatters costs 16 s of CPU among 35 nodes, and 23 among 400. Among 400, quic-go has 25% of it, Go's runtime 28%, ciphers and hashes 11%, the product's own code 11%, the kernel 8%, copying 6% and the lab's code 6%.
+So the instrument has little left to give: what makes the product cheaper makes it faster too.
+
+| tried | result | |
+|---|---|---|
+| collecting garbage a quarter as often | 5% less CPU, and 2.3 times the memory | dropped |
+| huge pages for the heap | 5% less CPU, which was within the noise | dropped |
+| waking all the nodes at once | windows last 1.24 times their least, among 120 nodes | replaced |
+| the busiest first, one for each core | 1.28 times: Linux often wakes the next on a busy core | dropped |
+| the busiest first, three for every two cores | 1.18 times, measured with seven on five | kept |
 
 ## The clock
 
@@ -31,7 +76,7 @@ which waits for it to move cannot hang.
 
 ## Making runs repeat
 
-Each of these alone made two runs of one seed differ, by up to 5 s of a 22 s p99. We found them in this order.
+Runs of one seed differed by up to 5 s of a 22 s p99, for these reasons. We found them in this order.
 
 | cause | cure |
 |---|---|
@@ -40,11 +85,15 @@ Each of these alone made two runs of one seed differ, by up to 5 s of a 22 s p99
 | a second thread, which Go starts because the first is locked during `init`, and which has its own generator | the lock is left out |
 | the lengths of the output folder's name, and of the environment | nodes get an alias of fixed length, and next to no environment |
 | `/proc/stat` and `/proc/meminfo`, which a library reads at the start | a node finds neither |
+| the order in which senders had left their packets, although the receiver sorted them | a counting sort by sender comes first |
 
-The last two surprised us, since no decision uses them. They change what is allocated, and so the addresses by which maps of pointers are ordered, and the moment of each collection.
+The last three surprised us, since no decision uses them. The first two of them change what is allocated, and so the addresses by which maps of pointers are ordered, and the moment of each collection.
+The third spoiled one long run in four. Another order made the sort recurse to another depth, which grew the stack, which drew from the generator that also orders `select`.
+We found it by logging each node's allocations and next random number in every window. Those logs then agreed in seven runs of seven.
 For the same reason any change to the program gives another run. Repeats serve to find a bug again. They do not lessen the noise in a comparison.
 
 A wrong guess: we suspected the disk's free space, since runs that started together agreed. They had only read the same `/proc/stat`.
+We also blamed the random name of the scratch folder, and reads that are asked not to wait. Neither was the cause. Both are hidden all the same, since either could be.
 
 The search also showed that a node behind a virtual NAT asked the machine's real router for a port. It no longer does, and its process cannot open a socket at all.
 
@@ -55,7 +104,7 @@ reads too early. Now a slice's file has a byte for each chunk: never written, wr
 
 ## TCP
 
-Lanes carry fast connections over TCP, so a reliable stream without congestion control would not do. We wanted gVisor's stack, but could not obtain the module. Ours has 800 lines: Cubic, selective acknowledgements, a tail loss
+Lanes carry fast connections over TCP, so a reliable stream without congestion control would not do. We wanted gVisor's stack, but could not obtain the module. Ours has 1,000 lines: Cubic, selective acknowledgements, a tail loss
 probe, and Linux's timeouts. These are single transfers in Mbit/s, with Linux's on kernel links on a busy machine.
 
 | link: Mbit/s, loss at each end, round trip, buffer | MB | ours | Linux |
@@ -71,4 +120,6 @@ probe, and Linux's timeouts. These are single transfers in Mbit/s, with Linux's 
 | 300, none, 60 ms, 100 ms | 2 | 34 | 27 |
 | 300, none, 60 ms, 100 ms | 200 | 193 | 257 |
 
-So a question about TCP's own rate, above all with a shallow buffer, belongs on kernel links.
+With `tcp_only` links and 0.5% loss at each end, a chatter of `stops` got 10 of its 75 Mbit/s: six sources at Cubic's 2 Mbit/s each.
+
+A question about TCP's own rate, above all with a shallow buffer, belongs on kernel links.
