@@ -2,6 +2,8 @@ package audit
 
 import (
 	"net/netip"
+	"testing"
+	"testing/synctest"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
@@ -29,4 +31,15 @@ type ownNetwork struct{ network.Conn }
 func (c ownNetwork) Subnet() netip.Prefix {
 	id := c.Remote()
 	return netip.PrefixFrom(netip.AddrFrom16([16]byte(id[:16])), 128)
+}
+
+// StrangersReadings returns how many slices a new prover on host would read for one untrusted network, if no time passed.
+func StrangersReadings(t *testing.T, host *network.Host) (readings int) {
+	synctest.Test(t, func(*testing.T) {
+		p := newProver(host, nil, nil, Node{})
+		for readings < 1<<16 && spend(p.allowances[:1], netip.MustParsePrefix("198.51.100.0/24")) != nil {
+			readings++
+		}
+	})
+	return readings
 }

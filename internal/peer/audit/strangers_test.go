@@ -30,3 +30,9 @@ func TestStrangersUseUpOnlyTheirOwnReadings(t *testing.T) {
 		t.Errorf("an honest examiner got %d proofs: %v", len(testimony.Proved), err)
 	}
 }
+
+func TestASeedGivesStrangersASeedsAllowance(t *testing.T) {
+	if got := audit.StrangersReadings(t, trackertest.New(t, 1).Seed.Host); got != 1024 {
+		t.Errorf("a stranger gets %d readings at once", got)
+	}
+}
