@@ -146,13 +146,36 @@ func TestContentUnderAWrongNameIsNotTakenForANote(t *testing.T) {
 		{chatPath, `"messages": [{"role": "tool", "tool_call_id": "1", %q: "a"}]`, "result response"},
 		{messagesPath, `"messages": [{"role": "user", "content": [{"type": "tool_result", "tool_use_id": "1", %q: "a"}]}]`, "result"},
 		{responsesPath, `"input": [{"type": "function_call_output", "call_id": "1", %q: "a"}]`, "result"},
-		{chatPath, function, "params properties"},
+		{chatPath, function, "params properties novelty"},
+		{chatPath, message, "novelty"},
+		{ollamaPath, message, "novelty"},
+		{messagesPath, message, "novelty"},
+		{chatPath, `"messages": [{"role": "user", "content": [{"type": "text", %q: "a"}]}]`, "novelty"},
+		{chatPath, `"messages": [{"role": "tool", "content": null, %q: "42"}]`, "novelty"},
+		{messagesPath, `"messages": [{"role": "user", "content": [{"type": "tool_result", "tool_use_id": "1", %q: ["a"]}]}]`, "novelty"},
+		{messagesPath, `"tools": [{"name": "f", %q: {"a": 1}}]`, "novelty"},
+		{responsesPath, `"input": [{"type": "function_call_output", "call_id": "1", %q: "a"}]`, "novelty"},
+		{ollamaPath, function, "novelty"},
 	} {
 		for name := range strings.FieldsSeq(test.names) {
 			fields := fmt.Sprintf(test.fields, name)
 			if w := postFields(handler(says(nil)), test.path, fields); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), name) {
 				t.Errorf("%s %s: got %d", test.path, fields, w.Code)
 			}
+		}
+	}
+}
+
+func TestWhatClientsSendWithNoContentIsAccepted(t *testing.T) {
+	const user = `{"role": "user", "content": "a"}`
+	for _, test := range [][2]string{
+		{chatPath, `"messages": [{"role": "assistant", "content": null, "refusal": "No."}, ` + user + `]`},
+		{chatPath, `"tools": [{"type": "function", "function": {"name": "f", "novelty": true}}]`},
+		{messagesPath, `"messages": [{"role": "assistant", "content": [{"type": "redacted_thinking", "data": "a"}]}, ` + user + `]`},
+		{responsesPath, `"input": [{"type": "reasoning", "status": "completed", "encrypted_content": "a"}, ` + user + `]`},
+	} {
+		if w := postFields(handler(says(nil)), test[0], test[1]); w.Code != http.StatusOK {
+			t.Errorf("%s: got %d %s", test, w.Code, w.Body)
 		}
 	}
 }

@@ -25,8 +25,8 @@ const contentNames = "content text parts name audio image images files attachmen
 const onByDefault = "addgenerationprompt addspecialtokens skipspecialtokens dosample preservethinking clearthinking think reasoning " +
 	"thinking enablethinking paralleltoolcalls"
 
-// checkUnknown returns an error unless a field that its object lacks can be ignored. The object has the fields known, and is a
-// Record if isRecord is true.
+// checkUnknown returns an error unless a field that its object lacks can be ignored. The object has the fields known, and takes
+// annotations if isRecord is true.
 func checkUnknown(name, value string, known []string, isRecord bool) error {
 	if asksForNothing(name, value) {
 		return nil

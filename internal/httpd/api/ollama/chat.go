@@ -70,13 +70,13 @@ type message struct {
 	ToolName string     `json:"tool_name,omitempty"`
 	Name     string     `json:"name,omitempty"`
 	Images   []string   `json:"images,omitempty"`
-	_        api.Record
+	_        api.Record `payload:"content tool_calls images" fields:"id"`
 }
 
 type toolCall struct {
-	ID       string   `json:"id"`
-	Function function `json:"function"`
-	_        api.Record
+	ID       string     `json:"id"`
+	Function function   `json:"function"`
+	_        api.Record `payload:"function" fields:"type"`
 }
 
 type function struct {
@@ -89,9 +89,9 @@ type function struct {
 type tool struct {
 	Function struct {
 		engine.Tool
-		_ api.Record
+		_ api.Record `payload:"parameters"`
 	}
-	_ api.Record
+	_ api.Record `payload:"function" fields:"type"`
 }
 
 func (s server) chat(c *api.Conn) error {

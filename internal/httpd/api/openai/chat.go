@@ -34,12 +34,12 @@ type message struct {
 		Function struct {
 			Name      string
 			Arguments api.Arguments
-			_         api.Record
+			_         api.Record `payload:"arguments" fields:"parsed_arguments"`
 		}
 		Custom struct{ Name, Input string }
-		_      api.Record
+		_      api.Record `payload:"function custom" fields:"type"`
 	} `json:"tool_calls"`
-	_ api.Record
+	_ api.Record `payload:"content tool_calls" fields:"id refusal annotations parsed provider_specific_fields reasoning_details thinking_blocks"`
 }
 
 // template is the field chat_template_kwargs, with which clients of llama-server and vLLM turn reasoning on and off.

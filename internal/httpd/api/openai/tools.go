@@ -66,7 +66,7 @@ type tool struct {
 	definition
 	Function, Custom *struct {
 		definition
-		_ api.Record
+		_ api.Record `payload:"parameters format"`
 	}
 	// Tools lists the members of a tool whose type is "namespace".
 	Tools     []tool
