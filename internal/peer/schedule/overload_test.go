@@ -89,7 +89,11 @@ func TestASlowSeedDoesNotBeginAChunkForEveryChat(t *testing.T) {
 				written = true
 			}
 		}
-		if inFlight := len(l.upload.link.writers); inFlight == 0 && !written || inFlight > 3 {
+		inFlight := 0
+		for _, n := range l.upload.link.writers {
+			inFlight += len(n.unwritten)
+		}
+		if inFlight == 0 && !written || inFlight > 3 {
 			t.Fatalf("after %d s, %d batches are in flight", second, inFlight)
 		}
 	}
