@@ -50,9 +50,14 @@ which is 15% in an "hour" of 20 s. A new one joined in its place, by an invite t
 | old donors count only after 90 s | 6 | 17 | 0 | up to 16 |
 | all count after 5 s; a new donor waits 5 s for the catalogue, and 5 s to count | 9, stopped | 0 | 1 | 3 to 5 |
 | a new donor waits 1 s and 2.5 s | 48 | 0 | 1 | 2 or 3 |
+| the same with [direct dials](outlasting-an-outage.md), on another seed (d901340c) | 48 | 0 | 1 | 2 or 3 |
 
-After those 48 hours, three newcomers with fresh invites each got the right reply in 2.7 to 3.9 s, and each fetched nearly the whole model. No disk held over 128 slices, where 125 is half.
-At the end of most hours 95% of the slices had four copies or more. The margin was thin at this speed: a slice was down to one copy at least once.
+After each long run, three newcomers with fresh invites got the right reply in 2.4 to 3.9 s, and each fetched nearly the whole model. No disk held over 134 slices, where 125 is half.
+At the end of the median hour 97% of the slices had four copies or more, and at the worst 87%. The margin was thin at this speed: in both runs a slice was down to one copy.
+When `host` came back after the second, it counted all 40 donors within 27 s, with four copies or more of everything.
+
+Among five honest donors and eight liars in four networks, a lost donor's copies were back 156 s after the outage began if the liars listed every slice, 178 s if they ordered everything, and 298 s if they offered room and took nothing.
+Those are single runs of `BenchmarkLyingStandIns`, sped up five times and scaled back, and 150 s of each is the settling.
 
 A plan among 3,000 donors and 400,000 slices, with one donor in 40 gone, allocated 213 MB and took 12 s on a busy core (`BenchmarkUnledPlan`). So models are planned in groups of 50,000 slices.
 A period is then 8 minutes. Nothing larger than 40 donors has run on the real programs, and NAT only as refused dials in one test.
