@@ -25,3 +25,9 @@ Three things had reached from one host into another, and became requests that ru
 
 We expected to need a second way to draw needs, straight from the routing law and with no engine, and a trial did so. But the engine's arithmetic was not the cost. Each turn read every slice again, as it must
 on a real store, and the reference made a system call for each. The reference now reads a slice once. The 20,000 turns of `target` take 49 s of processor time, the picks are exactly those of the lab, and there is no second router to keep right.
+
+## Where the time goes
+
+The first 300 s of `release-night`, on five cores that had other work too: 662 s of processor time in 198 s. Of that, 92% is hosts' own windows, 2.4% is sending, and 0.5% is the serial sharing of the links.
+We had feared that the sharing would need to be parallel too. The scheduler's plans are 47%. Its largest single cost is the map of each neighbour's unfinished slices, which `survey` reads: 9%, and 14% in the first 40 s of `target`.
+We left that, since the whole scheduler is 4% of a real node's processor time.

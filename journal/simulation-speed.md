@@ -1,7 +1,7 @@
 # Making the simulation faster
 
 **Decision.** The simulation gets faster only by changes that leave its results identical to the last bit, in the product's scheduler as much as in the model around it. Policies for real models' routing are explored on
-small drawn swarms (`draw-swarm --flat`), and large ones are stopped early (`--until`). This stands. We aimed at several times the speed, and got 1.3 to 1.8 times.
+small drawn swarms (`draw-swarm --flat`), and large ones are stopped early (`--until`). It has since been [put on all cores](simulation-on-all-cores.md), which changed the order of ties. We aimed at several times the speed, and got 1.3 to 1.8 times.
 
 **Problem.** With real models' routing, 45 chatters took over three minutes of one core, and 300 did not finish in 48.
 
