@@ -50,6 +50,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [carrier-nat](carrier-nat.md): Launches in which the uplinks that can be dialled are the scarce ones.
 - [referred-to-liars](referred-to-liars.md): Why a seed sent chats to peers that only claimed to be fast and idle.
 - [uplink-queue](uplink-queue.md): The uplink is one queue, which drains only as the link does.
+- [rules-that-stopped-paying](rules-that-stopped-paying.md): Five of the scheduler's rules stopped paying.
 
 ## The network
 
@@ -316,3 +317,4 @@ It has been replaced, but what these pages found about swarms still holds.
 - [old-folders](leads/old-folders.md): Old folders, recovery and a mixed swarm: what held, and leads (at dd2982e7).
 - [heirs](leads/heirs.md): Importers, a mirror's room and unfinished replies, at cf893f54.
 - [taking-over](leads/taking-over.md): Capped proofs and taking over.
+- [kept-and-donated](leads/kept-and-donated.md): An outside test of kept models, donors' last copies and a chat's version.
