@@ -165,6 +165,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [ordinary-drives](ordinary-drives.md): Drives that lack a call.
 - [model-facts-and-presets](model-facts-and-presets.md): Where a model's details and presets are kept.
 - [page-branches-and-joining](page-branches-and-joining.md): Branches on the chat page, and joining from it.
+- [outlasting-an-outage](outlasting-an-outage.md): A chat that a person watches outlasts an outage.
 
 ## Engines
 
