@@ -114,7 +114,8 @@ func TestThePageFetchesWhileYouTypeAndOffersTheRest(t *testing.T) {
 func TestAChatSaysWhyItWaitsAndWhyItFails(t *testing.T) {
 	t.Parallel()
 	swarm := nodetest.New(t)
-	chatter := swarm.StartChatter(node.Config{Patience: 10 * time.Second})
+	const patiences = 30 // A chat on the page waits that many.
+	chatter := swarm.StartChatter(node.Config{Patience: 10 * time.Second / patiences})
 	page := browse(t, serve(t, "", volunteerSite(chatter)))
 	page.await("#local", "textContent", "0 of 66 slices")
 	swarm.Seed.Close()
