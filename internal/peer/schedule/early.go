@@ -25,7 +25,7 @@ func (d *downloader) chooseEarly() {
 			commonest = max(commonest, int(m.copies[w.ref.Index]))
 		}
 	}
-	promptInCrowd := blocked && d.turn.inProgress() && !d.turn.replying() && d.market.hasOtherChats()
+	promptInCrowd := blocked && d.turn.inProgress() && !d.turn.replying() && d.market.otherChats
 	d.turn.inBulk = promptInCrowd && d.market.crowded && d.isSureOfMore(m, d.EarlyS*d.link.capacity())
 	allowed := promptInCrowd && d.mayFetchEarly(m)
 	room := d.EarlyS * d.link.capacity()

@@ -1,45 +1,34 @@
 package schedule
 
-import "slices"
-
 // Any chat is served at an idle uplink. To be served at a busy one, it needs the going rate, which is the urgency of the chats that
 // keep it busy. So a chat takes what it can from idle uplinks before it competes for the others (downlink.roomAt).
 // journal/going-rate.md says what that is worth.
 
-// quoteS is how long a neighbour's stated urgency counts towards the going rate.
+// quoteS is for how long after it has stated an urgency a neighbour counts as chatting.
 const quoteS = 5.0
 
-// market knows the going rate in this node's part of the swarm.
+// market knows how much competition there is in this node's part of the swarm.
 type market struct {
-	// goingRateS is the median urgency of the neighbours that are chatting.
-	goingRateS float64
 	// crowded means that most of the neighbours' uplinks are busy. Only then is a fuller uplink worth a longer queue.
 	crowded bool
-	// quotes is the memory that reprice reuses.
-	quotes []float64
+	// otherChats means that some neighbour is chatting.
+	otherChats bool
 }
 
-// reprice works out the going rate anew. If no neighbour has stated an urgency lately, it keeps the last one.
+// reprice looks at the neighbours anew.
 func (m *market) reprice(now instant, neighbours []*neighbour, busyLoad float64) {
-	m.quotes = m.quotes[:0]
+	m.otherChats = false
 	busy := 0
 	for _, n := range neighbours {
 		if n.load > busyLoad {
 			busy++
 		}
-		if claimS := n.ownClaimS(); claimS > 0 && now.since(n.urgencyAt) < quoteS {
-			m.quotes = append(m.quotes, claimS)
+		if n.ownClaimS() > 0 && now.since(n.urgencyAt) < quoteS {
+			m.otherChats = true
 		}
 	}
 	m.crowded = 2*busy > len(neighbours)
-	if len(m.quotes) > 0 {
-		slices.Sort(m.quotes)
-		m.goingRateS = m.quotes[(len(m.quotes)-1)/2]
-	}
 }
-
-// hasOtherChats reports whether any neighbour was chatting at the last call of reprice.
-func (m *market) hasOtherChats() bool { return len(m.quotes) > 0 }
 
 // isContested reports whether other chats compete for a source's uplink. An origin always counts as contested, since it is to be spared.
 func (s *state) isContested(n *neighbour) bool { return n.isOrigin() || n.load >= s.ContestedLoad }
