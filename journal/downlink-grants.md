@@ -26,6 +26,14 @@ Three chatters that each write a reply from seven idle donors, on virtual packet
 
 In a crowd (`flat-half`, one seed) the added delay at p95 was 77 ms by debt, 57 with parts, and 43 with bytes in flight too.
 
+As it ships, on the lab's own virtual links, the worst excess is 10.1 to 12.8 s over four seeds, and the delay 39 ms. The table is from a prototype of those links.
+The aim was 7 s. In the worst turn the last chunks of the stops cost 5 s, and duplicates 2 s.
+
+On kernel links, a 50 Mbit/s chatter with six idle donors now has at most 33 ms of queue in a reply, where it had 250.
+
+With round trips of 20 to 400 ms and buffers of 15 to 1,000 ms, the added delay fell from 81 to 28 ms, and the worst excess from 25 to 23 s.
+A prompt from ten donors of 20 Mbit/s changed in neither (84 and 79 ms; 11 s). Both are means of two seeds.
+
 ## What was left out, and wrong guesses
 
 - **Grants of single bytes,** as in Homa, were not built. They need a message for each sender at every tick, and acknowledgements and probes

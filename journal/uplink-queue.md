@@ -34,6 +34,29 @@ At first the governor served the released batches strictly in turn. In a large s
 These are single runs. Packets show no difference at the sizes that we ran, so the gain rests on the simulation. We did not isolate the cause. The likeliest is that a connection is one
 stream, so a node's own asks wait behind a batch that is waiting its turn. Letting every late stop overtake gained nothing, and admitting twice the link's rate lost far more.
 
+A wrong rate no longer matters. Simulated over five seeds, `flat-machines` has a p99 excess of 43.4, 43.7 and 44.2 s when every rate is 5% too low, exact, and 5% too high.
+
+## On kernel links
+
+`flat-machines` at scale 1, with no profile, on 32 cores. The two versions ran alternately, two seeds at a time, and no turn was wrong or failed.
+9355fe99 has this queue, in its strict order, and the grants. The machine's host kept more of the old version's runs waiting, with a lag of up to 11 ms.
+
+| seed | 9721 | 9722 | 9723 | 9724 | 9725 | 9726 | ratio of the sums |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| p99 excess at 56a64e4b, s | 80 | 91 | 138 | 144 | 105 | 105 | |
+| at 9355fe99 | 39 | 48 | 70 | 62 | 59 | 67 | 0.52 |
+| mean excess at 56a64e4b, s | 36 | 39 | 54 | 60 | 44 | 48 | |
+| at 9355fe99 | 20 | 23 | 32 | 33 | 29 | 31 | 0.60 |
+| added delay at p95 at 56a64e4b, ms | 67 | 63 | 53 | 52 | 63 | 59 | |
+| at 9355fe99 | 42 | 40 | 42 | 40 | 43 | 42 | |
+
+The aims were 0.4, 0.45 and 30 ms. The stopped clock alone had given 0.6 of p99 on two other seeds, so the queue's own gain in waiting is small.
+What is left is mostly not the transport's. On virtual packets the uplinks carry 94% weights at the peak, but 3% of those are duplicates and 4% extra copies.
+A 2.5 Mbit/s uplink carries 71% weights, 18% acknowledgements and 6% probes.
+
+Fast links are about as before, by `scripts/fast-links.sh` on five shared cores. These are medians of three, in Gbit/s, before and after:
+5.1 and 4.8 from one seed, 8.4 and 8.5 from four volunteers, 7.1 and 6.3 on a LAN, and 2.2 and 2.1 without TCP. The ranges overlap in each case.
+
 ## What failed
 
 The first version was worse than the clock in a crowd, which 35 nodes did not show. These are simulated: `launch-small` at 0.4 of its size, for 60 s.
