@@ -56,8 +56,13 @@ The model and the arrivals are as in the script, and chatters have 100/10 Mbit/s
 |---|--:|--:|--:|--:|
 | before, stopped at 120 s | 2, and none had ended | 57 to 75% | 14 to 15% from 90 s | 58 to 83% from 90 s |
 | after | 0 | 69 to 78% | 85 to 88% | 5% |
+| another draw, with [the uplink's queue](uplink-queue.md) | 0 | 70 to 79% | 71 to 81% | 10 to 15% |
 
 So the collapse does not need a link as slow as the governor's floor. With the fix, every chat had ended after about 80 s. An arrival costs about 18 kB once, for handshakes, the catalogue and the manifest, which is a seventh of the link at ten arrivals a second.
+
+**The last row misses the aim of 85% for weights,** and the tracker is over its share there. We have not found why. The share is of the uplink that the seed reports, and grows with its reported idleness.
+A seed whose governor has no current measure of its capacity reports at least 50 Mbit/s, which would explain it. The thing to try is a share of what the seed really sends.
+On kernel links at 1 Mbit/s the same build kept the tracker to 4%, with no failure and 218 slices.
 
 ## What still grows with the crowd
 
