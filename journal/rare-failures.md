@@ -108,7 +108,7 @@ The panic was in new code, and so was the test that failed one run in eight, whi
 
 | test | cause | what changed |
 |---|---|---|
-| `TestEachAddressFamily` | The test was wrong. A plain dial over IPv6 can pass through the punch's hole, and counts as direct. It failed so in 5 runs of 8 when the seed's IPv4 packets were held for 1.5 s. | Either path passes, and a relayed one still fails. |
+| `TestEachAddressFamily` | The test was wrong. A plain dial over IPv6 can pass through the punch's hole, and counts as direct. It failed so in 5 runs of 8 when the seed's IPv4 packets were held for 1.5 s. | It passes with a punched path, or with direct ones to both peers. Our first mend asked for one path of either kind, forgot the other chatter, and failed whenever both were connected. |
 | `TestASeedWithNoLimitShowsItsUpload` | It needed a pull to fall within one heartbeat, which a busy machine may never manage (read). | It adds up the heartbeats of one pull, and keeps its bounds. |
 | `TestShortStorm` | It halved three disks, and demanded three copies even if the last copies of retired versions left no room for them (read). | The operator runs `discard` first, but only if the census shows that they cannot fit. |
 | `make known` | Two scripts ran out of time in their set-up, on overloaded cores. | Such a script is named as skipped. One that fails in any other way still fails. |

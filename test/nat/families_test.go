@@ -19,8 +19,8 @@ func TestEachAddressFamily(t *testing.T) {
 	chatter := s.chatter(s.behindCarrierNAT(2))
 	s.awaitPeers("chatter", "symmetric", 1)
 	check(t, chatter.chat())
-	// A plain dial over IPv6 may pass through the hole that the punch has made, and then counts as direct.
-	if chatter.metric("neighbours", `path="punched"`)+chatter.metric("neighbours", `path="direct"`) != 1 {
+	// A plain dial over IPv6 may pass through the hole that the punch has made, and then counts as direct, as the other chatter does.
+	if chatter.metric("neighbours", `path="punched"`) != 1 && chatter.metric("neighbours", `path="direct"`) != 2 {
 		t.Error("the chatter has no path of its own to the seed")
 	}
 }
