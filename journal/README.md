@@ -51,6 +51,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [referred-to-liars](referred-to-liars.md): Why a seed sent chats to peers that only claimed to be fast and idle.
 - [uplink-queue](uplink-queue.md): The uplink is one queue, which drains only as the link does.
 - [rules-that-stopped-paying](rules-that-stopped-paying.md): Five of the scheduler's rules stopped paying.
+- [pushing-a-model](pushing-a-model.md): Pushing a new model gains in a large flat crowd, and loses elsewhere.
 
 ## The network
 

@@ -3,7 +3,7 @@
 **Decision.** The seed does not push a new model, and a late reply's stops get no special treatment. Both were built. Together they take a third off the slowest turns of a large simulated crowd with flat routing.
 But they gained nothing on packets at the sizes that we could run, nearly doubled the front of `launch-night`, and let lying donors do more harm. This stands until those three are answered.
 
-The code and its tests are on the branch `seed-push`, in the commits "schedule: have a seed push a new model to fast donors" and the two before it. They add 390 lines and four tunable numbers.
+The code and its tests are in the history, as 06647855 and the two commits before it. They need `goingRateS` and `outbids` restored. They add 390 lines and four tunable numbers.
 
 **Problem.** A first copy goes to whichever chat asks. In the crowd below, the model took 58 s to leave a seed that could send it in 44. About 6 s went while the first chats fetched the dense weights, 5 s to repeats, and 3 s to slices that nobody had asked for yet.
 
