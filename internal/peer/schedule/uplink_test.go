@@ -130,7 +130,8 @@ func TestOnlyAMuchLaterMissOvertakesAChatsBatch(t *testing.T) {
 		p.pass(time.Millisecond)
 		p.request(second, c.urgency, wire.Ask{Chunks: chunk, Relay: c.isMiss})
 		p.pass(time.Millisecond)
-		if overtakes := second.sent > 0; overtakes != c.overtakes || overtakes && p.places[second.peer.ID] >= p.places[first.peer.ID] {
+		goesFirst := p.places[second.peer.ID] < p.places[first.peer.ID]
+		if overtakes := second.sent > 0; overtakes != c.overtakes || goesFirst != (c.overtakes && c.isMiss) {
 			t.Errorf("%s is released: %v, and the places are %v", name, overtakes, p.places)
 		}
 	}
