@@ -54,8 +54,13 @@ func (o originPolicy) copiesForDonor(w *want) bool {
 // hasOnlyOrigin reports whether a repair or a pull must count on its origin alone, whoever else claims to have the slice. That is so
 // if it has stalled, and none of those has lately delivered anything. A seed then sends it even while it has new slices to send.
 func (o originPolicy) hasOnlyOrigin(w *want) bool {
+	return !w.awaited() && w.class != wire.ClassExtra && o.isUnserved(w)
+}
+
+// isUnserved reports whether a want has stalled, and no volunteer that claims to have the slice has lately delivered anything.
+func (o originPolicy) isUnserved(w *want) bool {
 	d := o.download
-	if !w.lastResort || w.awaited() || w.class == wire.ClassExtra {
+	if !w.lastResort {
 		return false
 	}
 	delivers := func(n *neighbour) bool {
