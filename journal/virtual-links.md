@@ -21,7 +21,10 @@ We adjusted nothing to fit them.
 | 9712 | 93, 35 | 89.2, 33.9 | −4%, −3% |
 | 9713 | 112, 48 | 100.8, 45.4 | −10%, −5% |
 
-The delay added to a home's link was 59 to 67 ms at p95, against 61 to 70. Virtual links are always a little kinder, as processors and disks that take no time should make them.
+The delay added to a home's link was 59 to 67 ms at p95, against 61 to 70. In these five, virtual links are a little kinder, as processors and disks that take no time should make them.
+
+They still agree on a later scheduler and transport. At d901340c, `flat-half` with `--fraction 0.5 --seed 301` gave 21.7 and 8.2 s on kernel links, and 22.6 and 8.0 on virtual ones. The added delay was 44 and 42 ms.
+The same run on kernel links, while tests shared its cores, gave 114 and 44 s with a lag of 41 ms, and so was not even void. Trust a run on kernel links only if its lag is a few milliseconds.
 
 ## One process for each what?
 
