@@ -31,3 +31,17 @@ on a real store, and the reference made a system call for each. The reference no
 The first 300 s of `release-night`, on five cores that had other work too: 662 s of processor time in 198 s. Of that, 92% is hosts' own windows, 2.4% is sending, and 0.5% is the serial sharing of the links.
 We had feared that the sharing would need to be parallel too. The scheduler's plans are 47%. Its largest single cost is the map of each neighbour's unfinished slices, which `survey` reads: 9%, and 14% in the first 40 s of `target`.
 We left that, since the whole scheduler is 4% of a real node's processor time.
+
+## All of `release-night`
+
+One run of seed 7630, with no profile and with errors in the rates, just after [five rules were deleted](rules-that-stopped-paying.md) and before a seed pushed new models:
+
+    kestrel-lab sweep --no-profile --progress scenarios/release-night.yaml --seed 7630
+
+| | simulated | perfect | ratio |
+|---|--:|--:|--:|
+| p99 excess, s | 127.5 | 90.8 | 1.40, where the aim is 1.35 |
+| mean excess, s | 40.3 | 23.2 | 1.74 |
+
+No turn failed. It took 28 minutes on five cores that were shared with other work, and 1.5 GB of live heap. At the peak, dialable uplinks were 99% busy, and a fifth of those behind NAT idled.
+The perfect swarm's p99 varies a great deal with the seed: 59 s on seed 21, and over 300 on seed 7601. So one seed's ratio says little about another's.
