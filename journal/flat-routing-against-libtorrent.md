@@ -63,3 +63,9 @@ These are stalls, as means of the three seeds. Computing the reply adds 1 to 4 s
 - Our worst turns on seeds 171 and 172 lost 21 and 23 s in queues, 11 and 4 s to slices' last chunks, and only 2 and 4 s to surplus.
 
 The swarm is small, its seed has over a third of all uplink, and the model has only three layers. We tuned none of libtorrent's settings for it.
+
+## With loss
+
+The lab's rival now leaves out its prefetching wherever a model has no hot set. We tried it once on `flat-half --fraction 0.5 --seed 301`, on kernel links at d901340c, where every home loses 0.5% of its packets.
+It finished none of its 24 turns within the scenario's 300 s, with deadlines or with priorities alone, and its chatters had received 3 GB. Kestrel's p99 excess there is 21.7 s.
+That gives no ratio. The likely cause is Cubic, which gets about 2 Mbit/s a connection at that loss. uTP and a longer limit were not tried, so this may not be libtorrent at its best.
