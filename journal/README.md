@@ -214,6 +214,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [simulation-on-all-cores](simulation-on-all-cores.md): The simulation runs on all cores.
 - [simulated-rate-error](simulated-rate-error.md): Simulated nodes are wrong about their uplinks.
 - [virtual-links](virtual-links.md): Virtual links.
+- [swarms-of-every-kind](swarms-of-every-kind.md): Swarms drawn from all that a scenario can say.
 
 ## Testing
 
