@@ -1,7 +1,7 @@
 # Swarms drawn from all that a scenario can say
 
 **Decision.** `kestrel-lab draw` combines several models, recorded routing, long replies, small caches, leaving chatters, far and lossy links, liars, churn and events.
-A small cache's forced refetches count on both sides of the simulation's ratios. This stands. The aim was a p99 ratio of 1.6 with no swarm over 3, and the second half is missed.
+A small cache's forced refetches count against the simulated swarm alone, since the perfect swarms are a fixed yardstick. This stands. The aim was a p99 ratio of 1.6 with no swarm over 3, and the second half is missed.
 
 **Problem.** The scripts' swarms have short replies and one or two troubles each. On other workloads p99 was up to nine times a perfect swarm's.
 
@@ -19,13 +19,15 @@ Simulated at 18bb91c8 with no profile, on swarms that had never been run:
 | the worst: 49 s against 3 | 16 |
 | the seventh worst, and the last over 3 | 3.5 |
 
-**That is no gain over anything.** We changed the instrument, and no rule, for these swarms, and another 40 may give a very different sum. Our first 40 gave 2.1, before the perfect swarms had small caches too.
+**That is no gain over anything.** We changed the instrument, and no rule, for these swarms, and another 40 may give a very different sum. Our first 40 gave 2.1.
+
+The table's perfect swarms had small caches too. That made our ratios better by changing their definition, so we undid it. **The same 40 swarms then gave 1.37,** with a mean ratio of 1.32.
 
 ## What was behind the worst ratios
 
 | swarm | cause | what we did |
 |---|---|---|
-| a cache a tenth too small: 670 s against 114 | The simulation fetched evicted experts again, and the perfect swarms did not. No swarm can spare a chatter that. | Both now do, with the same order of eviction. Floors are unchanged. |
+| a cache a tenth too small: 670 s against 114 | The simulation fetched evicted experts again, and the perfect swarms did not. No swarm can spare a chatter that. | For a while both did, with the same order of eviction. Now it counts as excess again. |
 | a model staged for 52 s at a slow seed: 183 against 2 | The perfect swarms took all of it to have left the seed. | Only what the seed could have sent counts. |
 | a seed killed for 11 s, which cost 35 | The simulation left connections silent after a restart. Real nodes send resets. | Modelled. |
 | all trackers down for 3 s, which cost 17 | The simulation let only a tracker that had caught up introduce peers. | Any tracker with a stream now does. Stand-ins are still not modelled. |
