@@ -39,7 +39,7 @@ func (s *swarm) rollUpgrade(ctx context.Context) {
 	s.await(survives, "an upgraded tracker has donors of both programs", defaultPatience+s.slack, func() bool {
 		builds := map[string]bool{}
 		for _, v := range s.ask(0).Versions {
-			if v.Role == donor {
+			if v.Role == donor && v.Build != "" { // The liars name no build, and must not pass for one of the two programs.
 				builds[v.Build] = true
 			}
 		}
