@@ -759,7 +759,8 @@ class Judge:
             self.check("G24", e["seen"]["version"] not in hidden(e["t"]), "answered before its release", e, e["seen"]["version"])
         for e in self.of["command"] if staged else ():
             if e["args"][0] in ("list", "show", "pull", "export") and e["code"] == 0:
-                self.check("G24", not any(v.split("@")[1] in e["out"] for v in hidden(e["t"])), "offered before its release", e, e["args"])
+                offers = json.dumps(json.loads(e["out"]) | dict(donated=None))  # A donor's account of its copies offers nothing.
+                self.check("G24", not any(v.split("@")[1] in offers for v in hidden(e["t"])), "offered before its release", e, e["args"])
         if staged:
             copied = lambda v: any(e["role"] == "donor" and e["t"] < released[v] and not any(h in self.slices[x] and released[x] <= e["t"] for x in self.versions) for e in self.of["disk"] for h in e["came"] if h in self.slices[v])
             self.check("G24", any(map(copied, staged)), "no donor copied a staged version")
