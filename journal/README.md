@@ -227,6 +227,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [rot-under-a-running-chatter](rot-under-a-running-chatter.md): Why a chat could not be repeated offline, and what it costs that it now can.
 - [rare-failures](rare-failures.md): Tests that fail once in a while.
 - [outside-check-5](outside-check-5.md): The promises, checked from outside after the redesigns, with the runs that failed.
+- [outside-check-6](outside-check-6.md): The promises, checked from outside after 56a64e4b.
 
 ## The code and its releases
 
