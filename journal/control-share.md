@@ -70,3 +70,8 @@ A heartbeat's answer every 10 s and one "busy" every 15 s come to about 25 bytes
 A node's own 80 probes a second take 5% of 1 Mbit/s, which is why weights get only about 80% there.
 
 A tracker with a link to itself asks for no pause. It does not know its link's rate, and has no weights to crowd out; its peers stop asking when an answer is 2 s late.
+
+## A trickle is not a "busy" in every way
+
+Counting a seed's arriving chunk as "busy" also kept a chat from suspecting throttled UDP, which trickles in just that way. Such a chat stayed on UDP instead of moving to TCP after 20 s.
+`TestAConnectionThatServesBadlyIsReplaced` caught it in the second of two runs. The bytes now extend the deadline and nothing else.

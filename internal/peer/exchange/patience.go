@@ -40,6 +40,8 @@ type patience struct {
 	sinceChunk int
 	// sinceProgress counts the ticks since a verified chunk arrived, or a seed's "busy" extended the deadline.
 	sinceProgress int
+	// trickledTicks counts the ticks that a seed's slow chunk has taken off sinceProgress, since its last "busy".
+	trickledTicks int
 	// chunkBegun means that a part of a chunk has come from a peer since the last whole one.
 	chunkBegun bool
 	// webTicks is how much longer than usual the fetch waits for a slice that a web server is sending.
@@ -79,7 +81,7 @@ func (p *patience) suspectsThrottling(nodeBytes int64) bool {
 		p.nodeBytes = nodeBytes
 		p.nodeBytesAt = p.sinceChunk
 	}
-	starved := min(p.sinceProgress, p.sinceChunk-p.nodeBytesAt) >= hurryTicks
+	starved := min(p.sinceProgress+p.trickledTicks, p.sinceChunk-p.nodeBytesAt) >= hurryTicks
 	if !starved || p.suspected {
 		return false
 	}
@@ -139,6 +141,15 @@ func (x *Exchange) endWebExtensions(model manifest.ModelID) {
 
 func (p *patience) seedBusy() {
 	if p.sinceChunk < busyTicks {
+		p.sinceProgress = 0
+		p.trickledTicks = 0
+	}
+}
+
+// seedSending extends the deadline as seedBusy does. It does not allay suspectsThrottling, since throttled UDP trickles too.
+func (p *patience) seedSending() {
+	if p.sinceChunk < busyTicks {
+		p.trickledTicks += p.sinceProgress
 		p.sinceProgress = 0
 	}
 }
