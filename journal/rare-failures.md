@@ -112,6 +112,7 @@ The panic was in new code, and so was the test that failed one run in eight, whi
 | `TestASeedWithNoLimitShowsItsUpload` | It needed a pull to fall within one heartbeat, which a busy machine may never manage (read). | It adds up the heartbeats of one pull, and keeps its bounds. |
 | `TestShortStorm` | It halved three disks, and demanded three copies even if the last copies of retired versions left no room for them (read). | The operator runs `discard` first, but only if the census shows that they cannot fit. |
 | `make known` | Two scripts ran out of time in their set-up, on overloaded cores. | Such a script is named as skipped. One that fails in any other way still fails. |
+| `TestSlicesThatRotUnderALoadedModelAreNeverUsed` | It listed an unfinished slice, which got its final name before the test opened it. | It damages the file under either name. |
 | `TestAConversationFromAGapInTheRecordDoesNotChangeVersions` | Its backup of a running chatter listed a temporary file, which was renamed before it was read. | The backup begins again. |
 
 Two more tests failed once on 56a64e4b, with eight times as many runnable threads as cores, and are unchanged. `TestAPeerThatIsSendingALongFrameHearsFromTheTracker` had its connection reset after 1.5 s, for no known reason.
