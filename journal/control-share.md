@@ -75,4 +75,4 @@ A tracker with a link to itself asks for no pause. It does not know its link's r
 
 Counting a seed's arriving chunk as "busy" also kept a chat from suspecting throttled UDP, which trickles in just that way. Such a chat stayed on UDP instead of moving to TCP after 20 s.
 `TestAConnectionThatServesBadlyIsReplaced` failed 3 runs of 10 for it, and none of 12 with the fix. The bytes now extend the deadline and nothing else.
-The cost is that a chat in a crowd may again move to TCP once, if its chunk takes over 20 s. The figures above are from before this fix.
+The cost is that a chat in a crowd may again move to TCP once, if its chunk takes over 20 s. The figures above are from before this fix; the script of 40 chatters still holds with it.
