@@ -54,6 +54,9 @@ The aims were 0.4, 0.45 and 30 ms. The stopped clock alone had given 0.6 of p99 
 What is left is mostly not the transport's. On virtual packets the uplinks carry 94% weights at the peak, but 3% of those are duplicates and 4% extra copies.
 A 2.5 Mbit/s uplink carries 71% weights, 18% acknowledgements and 6% probes.
 
+At 55456c4d, with the relaxed order and five rules fewer, seeds 9741 to 9743 gave a p99 of 53, 57 and 67 s, and means of 26, 25 and 29. With the deaths of `flat-outage` they gave 67, 66 and 78, and 31, 30 and 33.
+On those seeds libtorrent finished none of its 48 turns, probably within the scenario's limit of 480 s. We did not keep its logs, and cannot rule out a fault in how we run it, so there is no ratio to claim.
+
 Fast links are about as before, by `scripts/fast-links.sh` on five shared cores. These are medians of three, in Gbit/s, before and after:
 5.1 and 4.8 from one seed, 8.4 and 8.5 from four volunteers, 7.1 and 6.3 on a LAN, and 2.2 and 2.1 without TCP. The ranges overlap in each case.
 
