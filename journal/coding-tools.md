@@ -1,6 +1,6 @@
 # What the chat APIs accept from coding tools
 
-**Decision.** A history is never refused for what the model cannot be given: it is told in words. A setting is honoured, or ignored if it cannot change the reply, or refused by name. An unknown field is judged by its value, its name and its place. This stands.
+**Decision.** A history is never refused for what the model cannot be given: it is told in words. A setting is honoured, or ignored if it cannot change the reply, or refused by name. An unknown field is judged by its value and its name, wherever it stands. This stands.
 
 ## The problem
 
@@ -19,10 +19,14 @@ The other fields were taken from the types in OpenAI's and Anthropic's JavaScrip
 ## Options
 
 - **Ignore every unknown field,** as most servers do. Nothing would break when a client changes, but a new sampler or format would be dropped with status 200. Rejected.
-- **List the harmless fields.** That was the first fix, and it lasts until a client's next version. The lists gave way to a rule. In a message or a tool, unknown fields are annotations: all that had been listed there were. Among the settings, an unknown field passes only if it is off, or is named for caching, billing, routing or logging. A near miss never passes.
-  A new setting that is on is still refused. That is the one case in which a client's update can stop a chat, and the error names the field.
+- **List the harmless fields.** That was the first fix, and it lasts until a client's next version. So an unknown field also passes if it is off, or is named for caching, billing, routing or logging. A near miss never passes.
+  A new setting that is on is refused. That is the one case in which a client's update can stop a chat, and the error names the field.
+- **Take unknown fields in a message or a tool for notes.** All that had been listed there were, and e4034fa7 ignored them. Content under a wrong name was then dropped with status 200. Two patches followed: a list of 37 names for content, and a rule for a message that has nothing else.
+  Neither could say that the next unknown field is harmless, so both went, and the short lists came back. The five recordings and the packages of `TestRealClients` pass unchanged.
 - **Refuse a picture only in a user's message.** That was the first guess, and it fails opencode, which puts a tool's picture in a user's message after the result. So a message just after a result is let through too.
-- **Refuse `web_search` always.** Codex then needs a setting. **Drop it always:** a request whose only purpose is a search would get invented results. It is dropped only beside other tools.
+- **Refuse `web_search` always.** Codex then needs a setting. **Drop it beside other tools,** as e4034fa7 did: the model may then invent what it was meant to look up.
+  Codex sends `external_web_access: false`, which OpenAI defines as a search of the server's own store of pages. Ours is empty, so we can honour that: the model is told that a search finds nothing. A live search is refused.
+- **Ignore the hints of `/infill`.** They change where a suggestion ends, so `n_indent`, `t_max_predict_ms`, `samplers` and `response_fields` are now honoured.
 
 ## Signs of life
 

@@ -63,6 +63,14 @@ func TestAGapInCodeIsFilledAsItsMarkersWouldHaveIt(t *testing.T) {
 		t.Error("a marker in the user's code is taken for the token")
 	}
 
+	// This is what llama.cpp's plug-ins send.
+	var chosen map[string]any
+	askAPI(t, url+"/infill", `{"model": "coder", "input_prefix": "def f(", "input_suffix": "):", "n_predict": 6, "n_indent": 4, "top_k": 40, "top_p": 0.9,
+		"samplers": ["top_k", "top_p", "infill"], "t_max_prompt_ms": 500, "t_max_predict_ms": 1000, "response_fields": ["content", "timings/prompt_n"]}`, &chosen)
+	if chosen["content"] == nil || chosen["timings/prompt_n"] == nil || chosen["usage"] != nil {
+		t.Errorf("a plug-in gets %v", chosen)
+	}
+
 	for name, fills := range map[string]bool{"coder": true, "talker": false} {
 		var shown struct{ Capabilities []string }
 		if askAPI(t, url+"/api/show", `{"model": "`+name+`"}`, &shown); slices.Contains(shown.Capabilities, "insert") != fills {

@@ -66,6 +66,10 @@ type Request struct {
 type Gap struct {
 	Suffix string
 	Others []File
+	// MinIndent ends the reply at a later line that begins with fewer spaces and tabs than this.
+	MinIndent int `json:",omitempty"`
+	// MaxTime, if it is positive, ends the reply at the first line break that comes this long after its first token.
+	MaxTime time.Duration `json:",omitempty"`
 }
 
 // File is a file of source code, or a part of one.

@@ -30,6 +30,9 @@ type Sampling struct {
 	MinP        Optional[float64] `json:"min_p,omitzero"`
 	TypicalP    Optional[float64] `json:"typical_p,omitzero"`
 
+	// Infill adds llama.cpp's sampler for code, which joins tokens that begin alike, and ends the reply where that is likely enough.
+	Infill bool `json:"-"`
+
 	// RepeatLastN is how many of the latest tokens the three penalties apply to. A value of -1
 	// means all of them.
 	RepeatLastN      Optional[int]     `json:"repeat_last_n,omitzero"`

@@ -56,6 +56,14 @@ func TestFieldsAreHonouredAtEveryDepth(t *testing.T) {
 		{responsesPath, `"input": [{"role": "assistant", "content": "1"}, {"role": "assistant", "content": "2"}]`,
 			func(r engine.Request) bool { return r.Messages[0].Content == "1\n\n2" }},
 		{responsesPath, `"max_tokens": 2`, func(r engine.Request) bool { return r.MaxTokens == 2 }},
+		{chatPath, `"messages": [{"role": "assistant", "refusal": "No."}, {"role": "user"}]`, func(r engine.Request) bool { return r.Messages[0].Content == "No." }},
+		{responsesPath, `"tools": [{"type": "web_search", "external_web_access": false}]`,
+			func(r engine.Request) bool { return strings.Contains(r.Messages[0].Content, "would find nothing") }},
+		{"/infill", `"messages": null, "n_indent": 4, "t_max_predict_ms": 1000`,
+			func(r engine.Request) bool { return r.Gap.MinIndent == 4 && r.Gap.MaxTime.Seconds() == 1 }},
+		{"/infill", `"messages": null, "top_k": 5, "min_p": 0.5, "temperature": 0, "samplers": ["top_k", "top_p", "infill"]`, func(r engine.Request) bool {
+			return r.Sampling.Infill && r.Sampling.TopK.Value == 5 && r.Sampling.MinP == engine.Given(0.0) && r.Sampling.Temperature.Value == 1
+		}},
 		{chatPath, `"max_tokens": 2, "max_completion_tokens": 9`, func(r engine.Request) bool { return r.MaxTokens == 2 }},
 		{chatPath, `"tool_choice": "none", "tools": [{"type": "function", "function": {"name": "f"}}]`,
 			func(r engine.Request) bool { return r.Tools == nil && len(r.Forbidden) == 1 }},
@@ -130,6 +138,14 @@ func TestFieldsAreRefusedAtEveryDepth(t *testing.T) {
 		{chatPath, `"add_generation_prompt": false`, "add_generation_prompt"},
 		{chatPath, `"cached_content": "a"`, "cached_content"},
 		{chatPath, `"conversation_id": "a"`, "conversation_id"},
+		{chatPath, `"stream_options": {"novelty": true}`, "novelty"},
+		{chatPath, `"tools": [{"type": "function", "function": {"name": "f", "novelty": true}}]`, "novelty"},
+		{chatPath, `"tools": [{"type": "function", "novelty": 1, "function": {"name": "f"}}]`, "novelty"},
+		{chatPath, `"messages": [{"role": "user", "content": "a", "novelty": "b"}]`, "novelty"},
+		{messagesPath, `"messages": [{"role": "user", "content": [{"type": "text", "text": "a", "novelty": 1}]}]`, "novelty"},
+		{responsesPath, `"input": [{"role": "user", "content": "a", "novelty": 1}]`, "novelty"},
+		{responsesPath, `"tools": [{"type": "function", "name": "f"}, {"type": "web_search"}]`, "web_search"},
+		{"/infill", `"messages": null, "samplers": ["top_p", "top_k"]`, "samplers"},
 	} {
 		if w := postFields(handler(says(nil)), test.path, test.fields); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), test.want) {
 			t.Errorf("%s %s: got %d %s", test.path, test.fields, w.Code, w.Body)
@@ -170,7 +186,6 @@ func TestWhatClientsSendWithNoContentIsAccepted(t *testing.T) {
 	const user = `{"role": "user", "content": "a"}`
 	for _, test := range [][2]string{
 		{chatPath, `"messages": [{"role": "assistant", "content": null, "refusal": "No."}, ` + user + `]`},
-		{chatPath, `"tools": [{"type": "function", "function": {"name": "f", "novelty": true}}]`},
 		{messagesPath, `"messages": [{"role": "assistant", "content": [{"type": "redacted_thinking", "data": "a"}]}, ` + user + `]`},
 		{responsesPath, `"input": [{"type": "reasoning", "status": "completed", "encrypted_content": "a"}, ` + user + `]`},
 	} {

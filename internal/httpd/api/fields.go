@@ -15,7 +15,7 @@ import (
 
 // Unmarshal decodes JSON into the value that v points at. At every depth, it rejects a field that the struct lacks, so that no
 // setting is silently ignored. It allows such a field if checkUnknown does, or if it is harmless: named in the argument harmless, for
-// the outermost object, or in the tag of a Harmless or a Record field.
+// the outermost object, or in the tag of a Harmless field.
 func Unmarshal(raw []byte, v any, harmless ...string) error {
 	var decoded any
 	if err := json.Unmarshal(raw, &decoded); err != nil {
@@ -38,11 +38,6 @@ func Unmarshal(raw []byte, v any, harmless ...string) error {
 //
 //	_ api.Harmless `fields:"id status"`
 type Harmless struct{}
-
-// Record is like Harmless, and also marks a struct that records a part of a conversation or defines a tool. Clients annotate those
-// freely, so any field that cannot be content is ignored. Its tag payload names the fields that carry the record's content. Where all
-// of those are missing, an unknown field with text in it may be that content under a wrong name, and is no annotation.
-type Record struct{}
 
 // maxUnknownFields limits the work of judging one object's unknown fields.
 const maxUnknownFields = 100
@@ -68,13 +63,7 @@ func checkFields(value any, t reflect.Type, harmless []string) error {
 		return nil
 	}
 	known := make(map[string]reflect.Type)
-	var isRecord, isBare bool
 	for _, field := range reflect.VisibleFields(t) {
-		if field.Type == reflect.TypeFor[Record]() {
-			payload := strings.Fields(field.Tag.Get("payload"))
-			isRecord = true
-			isBare = len(payload) > 0 && !slices.ContainsFunc(payload, func(name string) bool { return object[name] != nil })
-		}
 		harmless = append(harmless, strings.Fields(field.Tag.Get("fields"))...)
 		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
 		if field.IsExported() && !field.Anonymous && name != "-" {
@@ -91,9 +80,7 @@ func checkFields(value any, t reflect.Type, harmless []string) error {
 			err = fmt.Errorf("an object has over %d fields that are not supported", maxUnknownFields)
 		case !slices.Contains(harmless, name):
 			unknown++
-			text := encode(object[name])
-			mayBePayload := isBare && strings.Contains(text, `"`) // A switch or a number says too little.
-			err = checkUnknown(name, text, slices.Sorted(maps.Keys(known)), isRecord && !mayBePayload)
+			err = checkUnknown(name, encode(object[name]), slices.Sorted(maps.Keys(known)))
 		}
 		if err != nil {
 			return err

@@ -59,7 +59,7 @@ func ReadPart(raw []byte) (Text, error) {
 		var part struct {
 			Type, Text string
 			// OpenAI's Agents SDK copies a reply's role, reasoning and calls into its text part. It sends the calls in their own place too.
-			_ Record `payload:"text" fields:"reasoning_content tool_calls"`
+			_ Harmless `fields:"id index role annotations citations logprobs parsed parsed_output reasoning_content tool_calls"`
 		}
 		err := Unmarshal(raw, &part)
 		return Text{Words: part.Text}, err

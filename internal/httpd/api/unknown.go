@@ -7,27 +7,20 @@ import (
 	"strings"
 )
 
-// Clients gain fields faster than any list of them. So a field that Kestrel does not know is judged by its value, its name and its
-// place. It is refused if it could be a setting or some content, since a reply without that would be wrong.
+// Clients gain fields faster than any list of them. So a field that Kestrel does not know is ignored if its value or its name shows
+// that it cannot change a reply. Any other could be a setting or some content, and is refused wherever it stands.
 
 // bookkeeping matches the names of fields that say how a server should route, bill, cache or log a request.
-var bookkeeping = regexp.MustCompile(`^(_|x_)|^(user|tags|headers|priority|timeout)$|` +
+var bookkeeping = regexp.MustCompile(`^(_|x_)|^(user|tags|headers|priority|timeout|timestamp|created_at|provider_specific_fields)$|` +
 	`(^|_)(cache|caching|metadata|billing|tier|geo|region|timeout|trace|tracing|telemetry|diagnostics|betas?|headers)(_|$)|` +
 	`(^|_)(request|session|user|profile|client|workspace|project|organization|turn)_id$`)
-
-// contentNames are the names that one API or another gives to a part of a conversation, or of a tool's definition.
-const contentNames = "content text parts name audio image images files attachments thinking reasoning reasoningcontent prefix partial " +
-	"functioncall toolcalls toolcallid toolsetname tools function arguments args input output description parameters inputschema schema strict " +
-	"message prompt value body result response params properties imageurl inputaudio video videourl file document documents " +
-	"experimentalattachments"
 
 // onByDefault are the names of other servers' settings that ask for something when they are false.
 const onByDefault = "addgenerationprompt addspecialtokens skipspecialtokens dosample preservethinking clearthinking think reasoning " +
 	"thinking enablethinking paralleltoolcalls"
 
-// checkUnknown returns an error unless a field that its object lacks can be ignored. The object has the fields known, and takes
-// annotations if isRecord is true.
-func checkUnknown(name, value string, known []string, isRecord bool) error {
+// checkUnknown returns an error unless a field that its object lacks can be ignored. The object has the fields known.
+func checkUnknown(name, value string, known []string) error {
 	if asksForNothing(name, value) {
 		return nil
 	}
@@ -38,8 +31,7 @@ func checkUnknown(name, value string, known []string, isRecord bool) error {
 		}
 	}
 	isOff := value == "false" && !slices.Contains(strings.Fields(onByDefault), plain)
-	isAnnotation := isRecord && !slices.Contains(strings.Fields(contentNames), plain)
-	if isOff || isAnnotation || bookkeeping.MatchString(snakeCase(name)) {
+	if isOff || bookkeeping.MatchString(snakeCase(name)) {
 		return nil
 	}
 	return fmt.Errorf("the field %.60s is not supported; leave it out of the request", name)

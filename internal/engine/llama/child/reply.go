@@ -21,6 +21,7 @@ type reply struct {
 	turn    dialect.Turn
 	stops   []string
 	stopper *engine.Stopper
+	lines   engine.LineLimit
 	// shown lists the control tokens that the parser has been told to keep, so that the stopper sees
 	// them. They are removed afterwards.
 	shown []string
@@ -175,7 +176,7 @@ func (r *reply) send(piece engine.Piece) {
 			r.hasContent = true
 			r.stopper.Precede(r.turn.Parser.OpeningSpace())
 		}
-		piece.Content, _ = r.stopper.Feed(piece.Content)
+		piece.Content, _ = r.stopper.Feed(r.lines.Feed(piece.Content))
 		r.emit(piece)
 	default:
 		// The content breaks off for reasoning, and a client may show the two parts apart.

@@ -19,6 +19,9 @@ import (
 // llama.cpp's server uses the same number.
 const defaultRepeatLastN = 64
 
+// maxInfillTokens is how many of the likeliest tokens the sampler for code chooses from.
+const maxInfillTokens = 1000
+
 // negligibleOdds are so low, beside those of the likeliest token, that no draw could fall on a token that has them.
 const negligibleOdds = 1e-30
 
@@ -75,7 +78,7 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 		m.newPenalties(int32(m.words.size), int32(lastN),
 			float32(s.RepeatPenalty.Or(1)), float32(s.FrequencyPenalty.Value), float32(s.PresencePenalty.Value)),
 	}
-	if s.Temperature.Value == 0 {
+	if s.Temperature.Value == 0 && !s.Infill {
 		steps = append(steps, m.newGreedy())
 	} else {
 		steps = append(steps, m.newTopK(int32(min(s.TopK.Value, m.words.size))))
@@ -83,9 +86,12 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 			// llama.cpp takes the logarithm of each token's probability, so none may be 0.
 			steps = append(steps, m.newMinP(negligibleOdds, 1), m.newTypical(float32(typical), 1))
 		}
+		steps = append(steps, m.newTopP(float32(s.TopP.Or(1)), 1), m.newMinP(float32(s.MinP.Value), 1))
+		if s.Infill {
+			// This sampler compares every two tokens that it is given, which takes minutes for a whole vocabulary.
+			steps = append(steps, m.newTopK(maxInfillTokens), m.newInfill(m.words.handle))
+		}
 		steps = append(steps,
-			m.newTopP(float32(s.TopP.Or(1)), 1),
-			m.newMinP(float32(s.MinP.Value), 1),
 			m.newTemperature(float32(s.Temperature.Value)),
 			// Avoid the largest 32-bit seed, which llama.cpp takes as a request for a random one.
 			m.newDraw(uint32(uint64(s.Seed)%math.MaxUint32)))

@@ -17,7 +17,6 @@ type message struct {
 	// ClearAt and Output are for the system's messages.
 	ClearAt string                      `json:"clear_at"`
 	Output  struct{ Effort api.Effort } `json:"output_config"`
-	_       api.Record                  `payload:"content"`
 }
 
 // withoutCleared leaves out the system's messages that were meant only for an earlier turn.
@@ -58,7 +57,7 @@ type block struct {
 	Content              api.Text
 	IsError              bool `json:"is_error"`
 	Tool                 toolChange
-	_                    api.Record `payload:"text thinking input content tool" fields:"signature data citations caller provider_specific_fields"`
+	_                    api.Harmless `fields:"index signature data citations caller parsed_output"`
 	// foreign is the type of a block that Text only tells of.
 	foreign string
 }

@@ -47,7 +47,7 @@ type tool struct {
 	Strict                  bool
 	Examples                []json.RawMessage `json:"input_examples"`
 	Callers                 []string          `json:"allowed_callers"`
-	_                       api.Record        `payload:"input_schema"`
+	_                       api.Harmless      `fields:"defer_loading eager_input_streaming"`
 }
 
 // UnmarshalJSON refuses a tool that Anthropic defines for its type, and not for one of its fields.

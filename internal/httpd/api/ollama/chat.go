@@ -62,21 +62,21 @@ func (s settings) turn() api.Turn {
 }
 
 type message struct {
-	Role     string     `json:"role"`
-	Content  string     `json:"content"`
-	Thinking string     `json:"thinking,omitempty"`
-	Calls    []toolCall `json:"tool_calls,omitempty"`
-	CallID   string     `json:"tool_call_id,omitempty"`
-	ToolName string     `json:"tool_name,omitempty"`
-	Name     string     `json:"name,omitempty"`
-	Images   []string   `json:"images,omitempty"`
-	_        api.Record `payload:"content tool_calls images" fields:"id"`
+	Role     string       `json:"role"`
+	Content  string       `json:"content"`
+	Thinking string       `json:"thinking,omitempty"`
+	Calls    []toolCall   `json:"tool_calls,omitempty"`
+	CallID   string       `json:"tool_call_id,omitempty"`
+	ToolName string       `json:"tool_name,omitempty"`
+	Name     string       `json:"name,omitempty"`
+	Images   []string     `json:"images,omitempty"`
+	_        api.Harmless `fields:"id"`
 }
 
 type toolCall struct {
-	ID       string     `json:"id"`
-	Function function   `json:"function"`
-	_        api.Record `payload:"function" fields:"type"`
+	ID       string       `json:"id"`
+	Function function     `json:"function"`
+	_        api.Harmless `fields:"type"`
 }
 
 type function struct {
@@ -87,11 +87,8 @@ type function struct {
 }
 
 type tool struct {
-	Function struct {
-		engine.Tool
-		_ api.Record `payload:"parameters"`
-	}
-	_ api.Record `payload:"function" fields:"type"`
+	Function engine.Tool
+	_        api.Harmless `fields:"type"`
 }
 
 func (s server) chat(c *api.Conn) error {
@@ -117,7 +114,7 @@ func (s server) chat(c *api.Conn) error {
 		t.Add(said, picture.Foreign)
 	}
 	for _, tool := range r.Tools {
-		t.Tools = append(t.Tools, tool.Function.Tool)
+		t.Tools = append(t.Tools, tool.Function)
 	}
 	if err := t.RefusePrefill(); err != nil {
 		return err

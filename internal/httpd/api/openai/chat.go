@@ -25,6 +25,7 @@ type chatRequest struct {
 type message struct {
 	Role             string   `json:"role"`
 	Content          api.Text `json:"content"`
+	Refusal          string   `json:"refusal"`
 	Reasoning        string   `json:"reasoning"`
 	ReasoningContent string   `json:"reasoning_content"`
 	CallID           string   `json:"tool_call_id"`
@@ -34,12 +35,13 @@ type message struct {
 		Function struct {
 			Name      string
 			Arguments api.Arguments
-			_         api.Record `payload:"arguments" fields:"parsed_arguments"`
+			_         api.Harmless `fields:"parsed_arguments"`
 		}
 		Custom struct{ Name, Input string }
-		_      api.Record `payload:"function custom" fields:"type"`
+		_      api.Harmless `fields:"type index extra_content"`
 	} `json:"tool_calls"`
-	_ api.Record `payload:"content tool_calls" fields:"id refusal annotations parsed provider_specific_fields reasoning_details thinking_blocks"`
+	// The last two repeat the reasoning, with the signatures of other servers.
+	_ api.Harmless `fields:"id annotations parsed reasoning_details thinking_blocks"`
 }
 
 // template is the field chat_template_kwargs, with which clients of llama-server and vLLM turn reasoning on and off.
@@ -66,7 +68,7 @@ func (r chatRequest) turn() (t api.Turn, err error) {
 		return t, err
 	}
 	for _, m := range r.Messages {
-		said := engine.Message{Role: m.Role, Name: m.Name, Content: m.Content.Words, Reasoning: cmp.Or(m.ReasoningContent, m.Reasoning), CallID: m.CallID}
+		said := engine.Message{Role: m.Role, Name: m.Name, Content: m.Content.Words + m.Refusal, Reasoning: cmp.Or(m.ReasoningContent, m.Reasoning), CallID: m.CallID}
 		for _, call := range m.Calls {
 			made := engine.Call{ID: call.ID, Name: call.Function.Name, Arguments: string(call.Function.Arguments)}
 			if call.Custom.Name != "" {

@@ -49,7 +49,7 @@ type item struct {
 	Arguments                api.Arguments
 	// Tools lists the tools that the item adds to those of the request.
 	Tools []tool
-	_     api.Record `payload:"content summary output input arguments tools" fields:"status phase execution encrypted_content created_by caller provider_specific_fields"`
+	_     api.Harmless `fields:"status phase execution encrypted_content parsed_arguments created_by caller"`
 	// toolsBytes is the size of Tools in JSON, or a little more.
 	toolsBytes int
 	// isOutput means that Kestrel has given the item its ID. Only then can it be referred to, since anyone could guess or

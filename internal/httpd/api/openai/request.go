@@ -24,8 +24,8 @@ type settings struct {
 	KeepAlive     api.KeepAlive        `json:"keep_alive"`
 	Stream        bool                 `json:"stream"`
 	StreamOptions struct {
-		IncludeUsage bool `json:"include_usage"`
-		_            api.Record
+		IncludeUsage bool         `json:"include_usage"`
+		_            api.Harmless `fields:"include_obfuscation continuous_usage_stats reasoning_summary_delivery"`
 	} `json:"stream_options"`
 }
 
@@ -70,15 +70,20 @@ func (f format) demand(t *api.Turn) error {
 // verbosity is how long a client would like a reply to be.
 type verbosity string
 
-// instruct tells the model of the verbosity, after the opening system messages, since no chat template has a place for it.
+// instruct tells the model of the verbosity, since no chat template has a place for it.
 func (v verbosity) instruct(t *api.Turn) error {
 	instruction, known := map[verbosity]string{"": "", "medium": "", "low": "Keep your answers brief.", "high": "Give detailed answers."}[v]
 	if !known {
 		return engine.Refuse("the verbosity %.20q is not supported; use low, medium or high", v)
 	}
+	instruct(t, instruction)
+	return nil
+}
+
+// instruct adds an instruction after the opening system messages, unless it is empty.
+func instruct(t *api.Turn, instruction string) {
 	at := slices.IndexFunc(t.Messages, func(m engine.Message) bool { return m.Role != "system" && m.Role != "developer" })
 	if instruction != "" && at >= 0 {
 		t.Messages = slices.Insert(t.Messages, at, engine.Message{Role: "system", Content: instruction})
 	}
-	return nil
 }

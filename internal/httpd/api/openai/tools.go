@@ -35,7 +35,6 @@ func (b *toolbox) load(items []item) {
 }
 
 func (b toolbox) offer(t *api.Turn) error {
-	var webSearch error
 	var functions []engine.Tool
 	for _, m := range members(b.Tools) {
 		f, err := m.asFunction()
@@ -43,7 +42,11 @@ func (b toolbox) offer(t *api.Turn) error {
 		case m.Type == toolSearch && m.Execution != "client":
 			// The model is given every tool at once, so the server has none to search for.
 		case strings.HasPrefix(m.Type, "web_search"):
-			webSearch = err
+			if m.Live.Or(true) {
+				return engine.Refuse(`the tool web_search is not supported, since Kestrel cannot reach the web; in Codex, set web_search = "disabled"`)
+			}
+			// The search is only of the server's own store of pages, which is empty. The model is told its result in advance.
+			instruct(t, "A search of the web would find nothing here. If you are asked for one, say so.")
 		case err != nil:
 			return err
 		default:
@@ -51,10 +54,6 @@ func (b toolbox) offer(t *api.Turn) error {
 		}
 	}
 	t.Offer(functions)
-	// A coding tool offers a search of the web beside its own tools, and can do without. A request that has no other tool needs it.
-	if webSearch != nil && len(t.Tools) == 0 {
-		return webSearch
-	}
 	t.OneCall = !b.Parallel.Or(true)
 	return b.ToolChoice.apply(t)
 }
@@ -64,15 +63,15 @@ func (b toolbox) offer(t *api.Turn) error {
 type tool struct {
 	Type string
 	definition
-	Function, Custom *struct {
-		definition
-		_ api.Record `payload:"parameters format"`
-	}
+	Function, Custom *definition
 	// Tools lists the members of a tool whose type is "namespace".
 	Tools     []tool
 	Execution string
 	Namespace string
-	_         api.Record
+	// Live says whether a search of the web may go beyond the pages that the server has stored.
+	Live engine.Optional[bool] `json:"external_web_access"`
+	// All but the first only narrow a search of the web.
+	_ api.Harmless `fields:"defer_loading filters search_context_size search_content_types image_settings user_location"`
 }
 
 type definition struct {
@@ -116,7 +115,7 @@ func members(tools []tool) (all []member) {
 func flatten(t tool) member {
 	own := t.definition
 	if nested := cmp.Or(t.Function, t.Custom); nested != nil {
-		own = nested.definition
+		own = *nested
 	}
 	misplaced := api.RefuseMisplaced("tool", map[string]string{
 		"description": t.Description, "parameters": string(t.Parameters),
