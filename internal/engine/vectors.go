@@ -26,6 +26,8 @@ func (r Request) CheckPurpose(has gguf.Purpose) error {
 	if has == wanted {
 		return nil
 	}
-	uses := map[gguf.Purpose]string{gguf.Chat: "chats", gguf.Embedding: "embeddings (/v1/embeddings)", gguf.Reranking: "reranking (/v1/rerank)"}
+	uses := map[gguf.Purpose]string{
+		gguf.Chat: "chats", gguf.Embedding: "embeddings (/v1/embeddings)", gguf.Reranking: "reranking (/v1/rerank)", gguf.Projecting: "showing pictures to another",
+	}
 	return Refuse("this model is for %s, and not for %s; choose another", uses[has], uses[wanted])
 }

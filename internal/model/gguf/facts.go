@@ -18,7 +18,8 @@ type Facts struct {
 	// TrainedTokens is the longest context that the model was trained for.
 	TrainedTokens int64     `json:"trained_tokens,omitzero"`
 	Attention     Attention `json:"attention,omitzero"`
-	// CallsTools, Reasons and FillsIn say what an engine can have the model do. FactsOf leaves them to the engine.
+	// These say what an engine can have the model do. FactsOf leaves them to the engine.
+	Sees       bool `json:"sees,omitzero"`
 	CallsTools bool `json:"calls_tools,omitzero"`
 	Reasons    bool `json:"reasons,omitzero"`
 	FillsIn    bool `json:"fills_in,omitzero"`
@@ -42,7 +43,7 @@ func FactsOf(metadata Metadata, tensors []Tensor) Facts {
 		return max(n, 0)
 	}
 	f := Facts{
-		Architecture: strings.ToValidUTF8(arch[:min(len(arch), maxArchitectureBytes)], ""), Purpose: PoolingOf(metadata, tensors).Purpose(),
+		Architecture: strings.ToValidUTF8(arch[:min(len(arch), maxArchitectureBytes)], ""), Purpose: PurposeOf(metadata, tensors),
 		Quantization: quantizationOf(metadata, tensors), TrainedTokens: number("context_length"),
 	}
 	attending := min(number("block_count"), int64(len(tensors)))

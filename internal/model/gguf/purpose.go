@@ -10,6 +10,8 @@ const (
 	Chat      Purpose = ""
 	Embedding Purpose = "embedding"
 	Reranking Purpose = "reranking"
+	// Projecting is the purpose of a projector, which turns pictures into the input of another model.
+	Projecting Purpose = "projector"
 )
 
 // Pooling says how the states of a text's tokens become one vector. Its values are those of llama.cpp's llama_pooling_type.
@@ -35,6 +37,14 @@ func PoolingOf(metadata Metadata, tensors []Tensor) Pooling {
 		return RankPooling
 	}
 	return NoPooling
+}
+
+// PurposeOf returns the purpose of a model with this metadata and these tensors.
+func PurposeOf(metadata Metadata, tensors []Tensor) Purpose {
+	if architecture, _ := metadata.String(KeyArchitecture); architecture == "clip" {
+		return Projecting
+	}
+	return PoolingOf(metadata, tensors).Purpose()
 }
 
 // Purpose returns the purpose of a model that pools in this way.

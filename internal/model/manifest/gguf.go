@@ -27,7 +27,7 @@ const SynthArchitecture = "kestrel-synth"
 // denseSliceBytes is the size of the slices of a model that has no experts, which is about that of a small expert.
 const denseSliceBytes = 4 << 20
 
-// ErrNoModel means that a file is no language model, but for example an adapter, a projector or an importance matrix.
+// ErrNoModel means that a file is no language model, but for example an adapter or an importance matrix.
 var ErrNoModel = errors.New("the file has no experts and no token embeddings, so it is not a language model; give the model's main GGUF file")
 
 // EngineFor returns the engine that runs a model.
@@ -46,6 +46,8 @@ type Options struct {
 	// FirstLayout cuts the model as the first releases did: the headers and the lookup tables count as
 	// dense weights, and the manifest has no traits.
 	FirstLayout bool
+	// Projector becomes the trait of that name.
+	Projector string
 }
 
 // LayOut decides how a model is cut into slices. It looks only at the files' headers, and reads no
@@ -69,7 +71,8 @@ func LayOut(model gguf.Model, opts Options) (*Layout, error) {
 	}
 	var largest int64
 	if r.Experts == 0 {
-		if !slices.ContainsFunc(model.Tensors(), func(t gguf.Tensor) bool { return t.Name == gguf.TokenEmbeddings }) {
+		hasWords := slices.ContainsFunc(model.Tensors(), func(t gguf.Tensor) bool { return t.Name == gguf.TokenEmbeddings })
+		if !hasWords && traitsOf(model).Purpose != gguf.Projecting {
 			return nil, ErrNoModel
 		}
 		// The format demands a number of experts and a layer, but allows the layer to be empty.
@@ -82,6 +85,7 @@ func LayOut(model gguf.Model, opts Options) (*Layout, error) {
 	}
 	if describesHeaders {
 		r.Traits = traitsOf(model)
+		r.Projector = opts.Projector
 	}
 	for _, extents := range r.Layers {
 		largest = max(largest, totalLength(extents))
@@ -103,7 +107,7 @@ func traitsOf(model gguf.Model) Traits {
 	architecture, _ := model[0].Metadata.String(gguf.KeyArchitecture)
 	used, _ := model[0].Metadata.Int(architecture + ".expert_used_count")
 	traits := Traits{Architecture: architecture, ExpertsUsed: int(used)}
-	traits.Purpose = gguf.PoolingOf(model[0].Metadata, model.Tensors()).Purpose()
+	traits.Purpose = gguf.PurposeOf(model[0].Metadata, model.Tensors())
 	hasOutput := false
 	for _, file := range model {
 		if embedding, ok := file.Tensor(gguf.TokenEmbeddings); ok {

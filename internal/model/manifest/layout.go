@@ -60,6 +60,8 @@ type Traits struct {
 	EmbeddingBytes int64 `json:"embedding_bytes,omitempty"`
 	// Purpose says whether the model chats, embeds or reranks.
 	Purpose gguf.Purpose `json:"purpose,omitempty"`
+	// Projector is the NAME@VERSION of the projector by which the model sees pictures, which is published as a model of its own.
+	Projector string `json:"projector,omitempty"`
 }
 
 // Layout maps slices to the bytes of a model's files. Every byte of every file is in exactly one
