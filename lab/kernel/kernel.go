@@ -57,6 +57,8 @@ func Create(dir string, p *plan.Plan) (*Net, error) {
 // check refuses a scenario that needs scaled weights or misbehaving nodes, which only emulated and virtual links support.
 func check(p *plan.Plan) error {
 	switch {
+	case slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return n.Link.SeedsUplink }):
+		return errors.New("only virtual links play seeds_uplink")
 	case p.Scenario.Scale != 1:
 		return errors.New("kernel links cannot tell weights from other bytes, so they need scale: 1")
 	case slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return n.Misbehaviour != scenario.Honest }):

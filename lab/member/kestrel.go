@@ -50,6 +50,9 @@ func Kestrel(seedOnly bool) System {
 			OperatorDir: spec.OperatorDir, NewSwarm: spec.NewSwarm, SeedOnly: seedOnly, Log: log,
 			WebEdge: webserver.NewTransport(func() *network.Host { <-started; return k.Host() }),
 		}
+		if spec.BesideSeed {
+			cfg.Hosting.OnThisMachine = func(id wire.PeerID) bool { return id == invite.Seeds[0].ID }
+		}
 		k.closeLink, err = connect(&cfg, spec, models)
 		if err != nil {
 			return nil, err

@@ -32,6 +32,8 @@ type Spec struct {
 	OperatorDir string
 	// NewSwarm tells a tracker that no other tracker has run in this swarm before it.
 	NewSwarm bool
+	// BesideSeed tells a tracker that the seed runs on its machine.
+	BesideSeed bool
 
 	// These fields are read by the lab's wrappers, and never by the product.
 	ID            int

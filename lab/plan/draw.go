@@ -102,7 +102,10 @@ func link(classes []scenario.Link, u float64) Link {
 		sum += weights[i]
 	}
 	l := classes[min(share(u*sum, weights...), len(classes)-1)]
-	drawn := Link{DownMbit: l.DownMbit, UpMbit: l.UpMbit, DelayMs: l.DelayMs, BufferMs: scenario.DefaultBufferMs, TCPOnly: l.TCPOnly}
+	drawn := Link{
+		DownMbit: l.DownMbit, UpMbit: l.UpMbit, DelayMs: l.DelayMs, BufferMs: scenario.DefaultBufferMs,
+		TCPOnly: l.TCPOnly, SeedsUplink: l.SeedsUplink,
+	}
 	if l.LossPercent != nil {
 		drawn.LossPercent = *l.LossPercent
 	}

@@ -72,6 +72,8 @@ type Link struct {
 	BufferMs float64
 	// TCPOnly means that the link drops all UDP.
 	TCPOnly bool `json:",omitzero"`
+	// SeedsUplink means that the node sends through the uplink of the plan's FirstSeed.
+	SeedsUplink bool `json:",omitzero"`
 }
 
 // String names the link's class, as in "300/25".
@@ -94,6 +96,11 @@ type Turn struct {
 	PromptSeed uint64
 	// ThinkS is the pause between the end of this turn and the start of the next.
 	ThinkS float64
+}
+
+// FirstSeed returns the ID of the first seed.
+func (p *Plan) FirstSeed() int {
+	return slices.IndexFunc(p.Nodes, func(n Node) bool { return n.Role == scenario.Seed })
 }
 
 // Punchable reports whether a punch between the nodes a and b would succeed.

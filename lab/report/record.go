@@ -141,15 +141,16 @@ type Sample struct {
 	ToChatters map[scenario.Role]int64
 	// Copies has one entry for each model.
 	Copies []Copies
-	// Links has one entry for each node. It is empty in a large swarm.
+	// Links has one entry for each node. In a large swarm it has only the seeds and trackers.
 	Links []LinkSample
 }
 
 // LinkSample is the state of one node's link.
 type LinkSample struct {
-	// Sent and Received count the bytes of weights that the link has carried so far.
-	Sent, Received         int64
-	UpBacklog, DownBacklog time.Duration
+	Node int
+	// Sent and Received count the bytes of weights that the link has carried so far, and Control the other bytes that it has sent.
+	Sent, Received, Control int64
+	UpBacklog, DownBacklog  time.Duration
 }
 
 // Copies sums up how many copies the slices of a model have.

@@ -61,17 +61,19 @@ func (r *Report) writeTurns(w io.Writer) error {
 
 // writeLinks writes what each link carried in each second, in Mbit/s of weights at real size.
 func (r *Report) writeLinks(w io.Writer) error {
-	fmt.Fprintln(w, "at_s,node,link,nat,up_mbit,down_mbit,up_backlog_ms,down_backlog_ms")
+	fmt.Fprintln(w, "at_s,node,link,nat,up_mbit,down_mbit,up_backlog_ms,down_backlog_ms,control_up_mbit")
 	p := r.record.Plan
 	samples := r.record.Samples
 	for i := 1; i < len(samples); i++ {
 		from := samples[i-1]
 		to := samples[i]
 		mbit := func(bytes int64) float64 { return ratio(float64(bytes)*p.Scenario.Scale*8/1e6, to.AtS-from.AtS) }
-		for id, l := range to.Links {
-			n := &p.Nodes[id]
-			fmt.Fprintf(w, "%.0f,%s,%v,%s,%.1f,%.1f,%d,%d\n", to.AtS, n.Name(), n.Link, n.NAT,
-				mbit(l.Sent-from.Links[id].Sent), mbit(l.Received-from.Links[id].Received), l.UpBacklog.Milliseconds(), l.DownBacklog.Milliseconds())
+		for j, l := range to.Links {
+			n := &p.Nodes[l.Node]
+			before := from.Links[j]
+			fmt.Fprintf(w, "%.0f,%s,%v,%s,%.2f,%.2f,%d,%d,%.3f\n", to.AtS, n.Name(), n.Link, n.NAT,
+				mbit(l.Sent-before.Sent), mbit(l.Received-before.Received), l.UpBacklog.Milliseconds(), l.DownBacklog.Milliseconds(),
+				mbit(l.Control-before.Control)/p.Scenario.Scale)
 		}
 	}
 	return nil

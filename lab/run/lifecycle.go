@@ -73,7 +73,7 @@ func (s *swarm) specOf(h *host) member.Spec {
 	spec := member.Spec{
 		ID: h.ID, Role: h.Role, Misbehaviour: h.Misbehaviour, System: s.System, Links: s.Links,
 		LinksDir: s.linksDir, DataDir: h.dir, DiskBytes: h.DiskBytes,
-		Listen: s.fabric.Listen(h.ID).String(), NewSwarm: s.zeroTime.IsZero(),
+		Listen: s.fabric.Listen(h.ID).String(), NewSwarm: s.zeroTime.IsZero(), BesideSeed: h.Link.SeedsUplink,
 		Invite: s.operator.invite.String(), Debug: s.Debug,
 	}
 	if h.Role == scenario.Seed {

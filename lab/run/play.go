@@ -65,10 +65,11 @@ func (s *swarm) sample() {
 	for _, h := range s.nodes {
 		c := s.fabric.Counts(h.ID)
 		sample.ToChatters[h.Role] += c.WeightsSentToChatters
-		if len(s.nodes) <= maxLinksSampled {
+		if len(s.nodes) <= maxLinksSampled || h.Role == scenario.Seed || h.Role == scenario.Tracker {
 			q := s.fabric.Queues(h.ID)
 			sample.Links = append(sample.Links, report.LinkSample{
-				Sent: c.WeightsSent + c.Relayed, Received: c.WeightsReceived, UpBacklog: q.UpBacklog, DownBacklog: q.DownBacklog,
+				Node: h.ID, Sent: c.WeightsSent + c.Relayed, Received: c.WeightsReceived, Control: c.ControlSent,
+				UpBacklog: q.UpBacklog, DownBacklog: q.DownBacklog,
 			})
 		}
 	}

@@ -83,6 +83,7 @@ func (g *Group) check(c *complaints) {
 		c.need(l.Share == nil || nonNegative(*l.Share), "a link's share must not be negative")
 		c.need(l.LossPercent == nil || shares(*l.LossPercent/100), "loss_percent must be from 0 to 100")
 		c.need(l.BufferMs == nil || nonNegative(*l.BufferMs), "buffer_ms must not be negative")
+		c.need(!l.SeedsUplink || g.Role == Tracker, "only a tracker may have seeds_uplink")
 	}
 	c.need(shares(g.NAT.Cone, g.NAT.Symmetric), "the shares of nat must add up to at most 1")
 	m := g.Misbehave

@@ -99,6 +99,8 @@ type Link struct {
 	BufferMs *float64 `yaml:"buffer_ms,omitempty"`
 	// TCPOnly means that a firewall drops all UDP. Only kernel and virtual links have one.
 	TCPOnly bool `yaml:"tcp_only,omitempty" json:",omitzero"`
+	// SeedsUplink means that a tracker sends through the first seed's uplink, as under `kestrel host`. Only virtual links play that.
+	SeedsUplink bool `yaml:"seeds_uplink,omitempty" json:",omitzero"`
 }
 
 // DefaultBufferMs is the depth of a link's queue in each direction, unless it says otherwise.
@@ -218,10 +220,10 @@ func (s *Scenario) Reduce(fraction float64) error {
 	return nil
 }
 
-// NeedsRealLinks reports whether any link has a loss_percent, a buffer_ms or tcp_only.
+// NeedsRealLinks reports whether any link has a loss_percent, a buffer_ms, tcp_only or seeds_uplink.
 func (s *Scenario) NeedsRealLinks() bool {
 	return slices.ContainsFunc(s.Groups, func(g Group) bool {
-		return slices.ContainsFunc(g.Links, func(l Link) bool { return l.LossPercent != nil || l.BufferMs != nil || l.TCPOnly })
+		return slices.ContainsFunc(g.Links, func(l Link) bool { return l.LossPercent != nil || l.BufferMs != nil || l.TCPOnly || l.SeedsUplink })
 	})
 }
 

@@ -59,6 +59,8 @@ type site struct {
 	tcpOnly   bool
 	live      bool
 	paused    bool
+	// uplinkOf is the node whose uplink carries this one's packets. It is usually the node itself.
+	uplinkOf int32
 	// side says which side of the network partitions the site is on. Two sites reach each other only if their sides are equal.
 	side atomic.Uint64
 

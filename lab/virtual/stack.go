@@ -102,10 +102,7 @@ func (s *Stack) playWindow() (next time.Duration) {
 		}
 		now = arrival
 	}
-	if len(w.coming) > 0 {
-		next = min(next, w.coming[0].due)
-	}
-	return next
+	return min(next, w.endWindow())
 }
 
 // deliver hands the sockets the packets that have left the downlink by now. It returns the tick at which the next will have.

@@ -157,3 +157,24 @@ func TestALinkForTCPOnlyDropsUDPBothWays(t *testing.T) {
 		b.connect()
 	})
 }
+
+func TestATrackersPacketWaitsInItsSeedsQueue(t *testing.T) {
+	seed, tracker := home(1, 0), home(100, 0)
+	seed.Role = scenario.Seed
+	tracker.Link.SeedsUplink = true
+	onBench(t, []plan.Node{seed, tracker, home(100, 0)}, func(b *bench) {
+		sockets := b.listenUDP()
+		for range 6 {
+			sockets[0].WriteMsgUDPAddrPort(make([]byte, 1472), nil, netip.MustParseAddrPort("192.0.2.1:1"))
+		}
+		sockets[1].WriteMsgUDPAddrPort(make([]byte, 1472), nil, b.public(2))
+		var from net.Addr
+		took := b.await(func() { _, from, _ = sockets[2].ReadFrom(make([]byte, 1500)) })
+		if want := 20*time.Millisecond + 7*1448*8*time.Microsecond; took < want || took > want+2*tick {
+			t.Errorf("it took %v, want %v", took, want)
+		}
+		if from.String() != b.public(1).String() {
+			t.Errorf("it came from %v", from)
+		}
+	})
+}

@@ -22,6 +22,7 @@ type envelope struct {
 	// due is when the packet reaches the receiver's queue, and after that when it has left the queue.
 	due    time.Duration
 	from   endpoint
+	to     int32
 	toPort uint16
 	isTCP  bool
 	// length counts the bytes that the packet holds. Its payload is less than that if it is TCP's.
@@ -57,18 +58,46 @@ type wire struct {
 	coming []*packet
 	queued queue[*packet]
 	spare  []*packet
+	// guests holds the packets that other nodes send through this one's uplink, until they are due at its queue.
+	guests []*packet
 	// senderEnds, which has an entry for each node, and offsets are the memory of bySender.
 	senderEnds, offsets []int
 }
 
 // send puts a packet that consists of head and body through the uplink, and leaves it for its receiver.
 func (w *wire) send(e envelope, to int32, head, body []byte, now time.Duration) {
-	up := &w.site.up
-	if !w.site.carries(&e) || !up.Admit(int(e.wireBytes), now, now) || to == nowhere {
+	e.to = to
+	if owner := w.site.uplinkOf; int(owner) != w.id && to != owner {
+		// Only its owner may touch a queue, and it learns of the packet a window later.
+		e.due = now + 2*w.site.up.Delay
+		w.leave(e, owner, head, body)
 		return
 	}
-	receiver := &w.sites[to]
-	e.due = up.Free + up.Delay
+	w.sendGuests(now)
+	w.transmit(e, head, body, now)
+}
+
+// sendGuests puts the guests that are due by now through the uplink.
+func (w *wire) sendGuests(now time.Duration) {
+	for len(w.guests) > 0 && w.guests[0].due <= now {
+		k := w.guests[0]
+		w.guests = w.guests[1:]
+		w.transmit(k.envelope, nil, k.bytes(), max(k.due, w.from))
+		w.recycle(k)
+	}
+}
+
+func (w *wire) transmit(e envelope, head, body []byte, now time.Duration) {
+	up := &w.site.up
+	if w.site.carries(&e) && up.Admit(int(e.wireBytes), now, now) && e.to != nowhere {
+		e.due = up.Free + up.Delay
+		w.leave(e, e.to, head, body)
+	}
+}
+
+// leave puts a packet in a node's inbox.
+func (w *wire) leave(e envelope, node int32, head, body []byte) {
+	receiver := &w.sites[node]
 	e.length = uint16(len(head) + len(body))
 	arena := w.arenas[w.window%2]
 	offset := w.reserve(parcelBytes + int(e.length))
@@ -125,12 +154,31 @@ func (w *wire) collect() {
 	for _, offset := range w.bySender(arena, newest) {
 		k := w.newPacket()
 		k.envelope = at[parcel](arena, offset).envelope
+		copy(k.bytes(), arena[offset+parcelBytes:])
+		if int(k.to) != w.id {
+			w.guests = append(w.guests, k)
+			continue
+		}
 		// This delay comes before the queue, which changes no packet's fate, and makes a window twice as long.
 		k.due += w.site.down.Delay
-		copy(k.bytes(), arena[offset+parcelBytes:])
 		w.coming = append(w.coming, k)
 	}
-	slices.SortFunc(w.coming, func(a, b *packet) int { return cmp.Compare(a.due, b.due) })
+	slices.SortFunc(w.coming, byDue)
+	slices.SortFunc(w.guests, byDue)
+}
+
+func byDue(a, b *packet) int { return cmp.Compare(a.due, b.due) }
+
+// endWindow sends the guests that were due in this window, and returns when the link next has work.
+func (w *wire) endWindow() (next time.Duration) {
+	w.sendGuests(w.until - 1)
+	next = never
+	for _, waiting := range [][]*packet{w.coming, w.guests} {
+		if len(waiting) > 0 {
+			next = min(next, waiting[0].due)
+		}
+	}
+	return next
 }
 
 // bySender returns the offsets of an inbox's parcels, sorted by their senders. How those were interleaved depends on
