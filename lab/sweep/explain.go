@@ -6,11 +6,12 @@ import (
 	"io"
 	"slices"
 
+	"github.com/kestrel-commons/kestrel/lab/phases"
 	"github.com/kestrel-commons/kestrel/lab/sim"
 )
 
 // Explain prints where the time of a run went: how the links were used from moment to
-// moment, and what so many of the slowest turns waited for. The run must have been explained.
+// moment, what so many of the slowest turns waited for, and the phases of first chats. The run must have been explained.
 func (s *Swarm) Explain(w io.Writer, r sim.Result, slowest int) {
 	printTimeline(w, r.Timeline)
 	turns := slowestFirst(s.Outcome(r).Turns)
@@ -35,6 +36,27 @@ func (s *Swarm) Explain(w io.Writer, r sim.Result, slowest int) {
 	printCells(table, meanLostS(turns))
 	fmt.Fprintln(table)
 	table.Flush()
+	fmt.Fprint(w, "\n", phases.Tables(s.firstChats(turns)))
+}
+
+// firstChats returns those of the turns that are first ones, and have finished.
+func (s *Swarm) firstChats(turns []Turn) (chats []phases.Chat) {
+	for _, t := range turns {
+		if t.Turn.Turn > 0 || t.Failed || t.Open {
+			continue
+		}
+		n := &s.Plan.Nodes[t.Node]
+		m := s.Plan.Scenario.Model(n.Chat.Model)
+		lostS := map[string]float64{}
+		for cause, seconds := range meanLostS([]Turn{t}) {
+			lostS[sim.Cause(cause).String()] = seconds
+		}
+		chats = append(chats, phases.Chat{
+			Node: n, Model: m, Need: s.Needs[t.Node][0], BeganS: t.BeganS, PerfectStallS: t.BestStallS, LostS: lostS,
+			EndedS: [...]float64{t.JoinedS, max(t.JoinedS, t.DenseS), t.FirstTokenS, t.StallS + n.Chat.Turns[0].ComputeS(m)},
+		})
+	}
+	return chats
 }
 
 // printCauses shows what turns waited for on average over the swarms, if those were explained.
