@@ -110,6 +110,11 @@ func (b *bench) run(d time.Duration) {
 			time.Sleep(tick)
 			synctest.Wait()
 		}
+		each(func(s *Stack) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.wire.endWindow()
+		})
 	}
 }
 
