@@ -59,7 +59,6 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		keep = Swarms
 	}
 	copies := f.copiesAndSpare()
-	before, _ := f.Catalog()
 	err := f.commit(catalog.CheckRewritable, func(d *draft) error {
 		ahead := aheadOf(d.parent, copies)
 		if len(ahead) == 0 {
@@ -134,9 +133,6 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		}
 		return nil
 	})
-	if after, _ := f.Catalog(); !dryRun {
-		onCaughtUp(keep, before, after, copies, err)
-	}
 	if err == nil && done.WasBehind && !dryRun {
 		// A catalogue that was taken as it is may not list the operator's invite. If the folder lacks the signing key
 		// with which to mend that, RotateKey does.

@@ -161,7 +161,6 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		if err != nil {
 			return err
 		}
-		onSigned(d, signed)
 		return d.save(signed)
 	})
 }
@@ -323,9 +322,3 @@ func union[T comparable](list []T, more ...T) []T {
 func without[T comparable](list []T, unwanted ...T) []T {
 	return slices.DeleteFunc(slices.Clone(list), func(item T) bool { return slices.Contains(unwanted, item) })
 }
-
-// These hooks let replay_test.go compare each join with a union of records.
-var (
-	onSigned   = func(*draft, []byte) {}
-	onCaughtUp = func(Side, catalog.Catalog, catalog.Catalog, []Copy, error) {}
-)
