@@ -37,6 +37,8 @@ type Options struct {
 	Name string
 	// ChunkBytes sets the size of a chunk, as manifest.Options describes.
 	ChunkBytes int
+	// Projector is the NAME@VERSION of the model's projector, which must have been published. It may be empty.
+	Projector string
 	// Staged has donors copy the model, but offers it to nobody until Release.
 	Staged bool
 	// TrustHTTP allows a model to be read over plain HTTP from outside this machine's own network.
@@ -194,7 +196,7 @@ func (f *Folder) slice(ctx context.Context, path string, opts Options) (_ *slice
 		return nil, err
 	}
 	f.removeAbandonedHashes()
-	if err := f.hash(ctx, s, opts, manifest.Options{ChunkBytes: opts.ChunkBytes}); err != nil {
+	if err := f.hash(ctx, s, opts, manifest.Options{ChunkBytes: opts.ChunkBytes, Projector: opts.Projector}); err != nil {
 		return nil, err
 	}
 	if err := f.keepFirstLayout(ctx, s, opts); err != nil {

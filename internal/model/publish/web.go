@@ -53,7 +53,7 @@ func (f *Folder) PublishURL(ctx context.Context, address string, open func(addre
 			return checkpoints[len(checkpoints)-1]
 		})
 	}
-	cut := manifest.Options{ChunkBytes: opts.ChunkBytes}
+	cut := manifest.Options{ChunkBytes: opts.ChunkBytes, Projector: opts.Projector}
 	model, err := read(cut)
 	if err != nil {
 		return catalog.Model{}, err
