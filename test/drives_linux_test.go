@@ -1,14 +1,19 @@
 package test
 
 import (
+	"bytes"
+	"errors"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
 func TestADriveThatLacksSomeCallsWorks(t *testing.T) {
@@ -85,5 +90,36 @@ func TestAStartThatCannotReachItsSecretsKeepsTheNodesKey(t *testing.T) {
 	m.run("pull", model)
 	if now := string(readFile(t, pointerFile)); now != pointer {
 		t.Errorf("the key's file says %q, and said %q", now, pointer)
+	}
+}
+
+func TestAKeyThatIsOutOfReachIsNeverReplaced(t *testing.T) {
+	t.Parallel()
+	m := newSwarm(t).volunteer().withoutPermissions()
+	m.run("pull", model)
+	dir := filepath.Join(m.data, "chatter")
+	pointer := string(readFile(t, filepath.Join(dir, "identity.key")))
+	spare := strings.TrimSpace(pointer[strings.Index(pointer, "/"):])
+	key := readFile(t, spare)
+
+	// Root reads any file, so a folder stands for one that cannot be read.
+	check(t, errors.Join(os.Remove(spare), os.Mkdir(spare, 0o700)))
+	m.begin("pull", model).fail("points to a secret that cannot be read")
+	check(t, os.Remove(spare))
+
+	// On another machine the node has one identity of its own.
+	elsewhere := t.TempDir()
+	m.env = append(m.env, "XDG_CONFIG_HOME="+elsewhere)
+	m.run("pull", model)
+	substitute := filepath.Join(elsewhere, "kestrel", "secrets", filepath.Base(spare))
+	second := readFile(t, substitute)
+	m.run("pull", model)
+	if !bytes.Equal(readFile(t, substitute), second) {
+		t.Error("the second start on another machine changed the key again")
+	}
+
+	check(t, os.WriteFile(spare, key, 0o600))
+	if now, err := durable.ReadSecret(filepath.Join(dir, "identity.key")); !bytes.Equal(now, key) {
+		t.Errorf("the node does not have its first key back: %v", err)
 	}
 }

@@ -71,6 +71,9 @@ func confine(env *environment, service autostart.Service, needed ...string) auto
 		service.StateDir = state
 		service.Readable = append(service.Readable, filepath.Join(state, "kestrel"))
 	}
+	if secrets, err := durable.SecretsDir(); err == nil {
+		service.Readable = append(service.Readable, secrets)
+	}
 	if cache, err := os.UserCacheDir(); err == nil {
 		service.CacheDir = cache
 		service.Readable = append(service.Readable, filepath.Join(cache, "kestrel"))

@@ -114,7 +114,7 @@ func (n *Node) open() error {
 			return err
 		}
 	}
-	n.key, err = keyFor(n.role, n.cfg.DataDir)
+	n.key, err = keyFor(n.role, n.cfg.DataDir, n.log)
 	if err != nil {
 		return err
 	}
