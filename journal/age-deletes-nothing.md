@@ -23,7 +23,8 @@ The week had bred bugs of its own: [a wrong clock](bugs/wrong-clock-skips-the-we
 **A wrong guess.** We first let a donor forget a manifest once 16 later versions were retired. With weekly releases that count is an age, and the slices may be on a drive that is away.
 
 **Telling the operator.** A tracker counted retired room as free until each donor had tried to use it, so `publish` could not foresee a shortfall. Its status now gives that room apart, and the operator's folder knows which old files are gone.
-A web address that a later version was published from counts as gone too. Nothing reads the old files for this advice, so it misses one that was overwritten at the same size, or that a web server has dropped, and says that its list may be short.
+A path or a web address that a later version was published from counts as gone too. At first nothing read the old files, so the advice missed one that was overwritten at the same size, or that a web server had dropped.
+It now reads three slices of each, but only when the answer could change the advice. A sample cannot prove a file whole, and reading all of it would make `status` take hours, so the advice also names every version that passed.
 Where nobody is enrolled every copy of such a version stays, and otherwise one does.
 
 **A discard of named versions was rejected.** A discard ends at the next replacement, so a donor that is away throughout keeps its copies, and `status` asks for another. A lasting list of names would spare that.

@@ -36,7 +36,7 @@ func TestPublishSaysWhenADiscardIsNeededAndWhatItGivesUp(t *testing.T) {
 		"trusted donors keep one copy":   {crowdedStatus(300, true), []catalog.Model{second, first}, ""},
 		"even one copy is too much here": {crowdedStatus(300, true), []catalog.Model{second, first, modelVersion(4), modelVersion(5)}, "`kestrel discard`"},
 	} {
-		got := publishAdvice(c.status, third, "m", second, c.fileless)
+		got := publishAdvice(c.status, third, "m", second, oldVersions{fileless: c.fileless})
 		if !strings.Contains(got, c.want) || (got == "") != (c.want == "") {
 			t.Errorf("%s: the advice is %q, want %q", name, got, c.want)
 		}
@@ -44,11 +44,12 @@ func TestPublishSaysWhenADiscardIsNeededAndWhatItGivesUp(t *testing.T) {
 }
 
 func TestStatusSaysBeforehandThatOldVersionsWillBeInTheWay(t *testing.T) {
-	fileless := []catalog.Model{modelVersion(1)}
+	fileless := oldVersions{fileless: []catalog.Model{modelVersion(1)}, sampled: []catalog.Model{modelVersion(2)}}
 	short := crowdedStatus(300, false)
 	short.Lack.Bytes = 1
 	for want, got := range map[string]string{
 		"Another version of m would not fit": statusAdvice(crowdedStatus(350, false), fileless),
+		"has changed: m@020000000000.":       statusAdvice(short, fileless),
 		"gone: m@010000000000.":              statusAdvice(short, fileless),
 	} {
 		if !strings.Contains(got, want) {
@@ -60,7 +61,7 @@ func TestStatusSaysBeforehandThatOldVersionsWillBeInTheWay(t *testing.T) {
 	if got := statusAdvice(full, fileless); strings.Contains(got, "discard") {
 		t.Errorf("while no copy is missing, the advice is %q", got)
 	}
-	if got := statusAdvice(crowdedStatus(600, false), fileless) + statusAdvice(short, nil); got != "" {
+	if got := statusAdvice(crowdedStatus(600, false), fileless) + statusAdvice(short, oldVersions{}); got != "" {
 		t.Errorf("where a discard is of no use, the advice is %q", got)
 	}
 }

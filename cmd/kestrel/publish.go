@@ -168,7 +168,8 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 	})
 	if _, known := was.Model(m.ID()); err == nil && before != nil && !known {
 		replaced, _ := was.Named(replaces)
-		if advice := publishAdvice(before, m, replaces, replaced, filelessVersions(env, was.Root)); advice != "" {
+		advise := func(old oldVersions) string { return publishAdvice(before, m, replaces, replaced, old) }
+		if advice := adviseOnOldVersions(ctx, env, was.Root, advise); advice != "" {
 			status.Clear()
 			env.note("%s", advice)
 		}

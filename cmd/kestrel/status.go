@@ -64,7 +64,8 @@ If a swarm is run from this data folder, status shows that one, unless you name 
 			view := statusView{status, status.Vouches(), askGifts(ctx, env, invite.Root, status)}
 			return env.report(view, func(w io.Writer) {
 				writeStatus(w, status)
-				if advice := statusAdvice(status, filelessVersions(env, invite.Root)); advice != "" {
+				advise := func(old oldVersions) string { return statusAdvice(status, old) }
+				if advice := adviseOnOldVersions(ctx, env, invite.Root, advise); advice != "" {
 					fmt.Fprintln(w, advice)
 				}
 				writeGifts(w, view.Named)

@@ -79,6 +79,14 @@ func Publish(ctx context.Context, folder *publish.Folder, where string, opts pub
 	return folder.PublishURL(ctx, address, func(address string) (gguf.Source, error) { return client.Open(ctx, address) }, opts)
 }
 
+// Fileless is publish.Fileless, with the web client that Publish uses.
+func Fileless(ctx context.Context, folder *publish.Folder, c catalog.Catalog, opts publish.Options) []catalog.Model {
+	opts.TrustHTTP = true // What is read is only compared with a signed manifest.
+	client := publishingClient(opts)
+	defer client.Close()
+	return publish.Fileless(folder, c, func(address string) (gguf.Source, error) { return client.Open(ctx, address) })
+}
+
 // addressForMembers returns the web address to sign for a model, which is never one that the swarm's members would refuse.
 func addressForMembers(ctx context.Context, client *httprange.Client, folder *publish.Folder, address string) (string, error) {
 	c, err := folder.Catalog()

@@ -1,47 +1,98 @@
 package publish
 
 import (
+	"io"
 	"os"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// Fileless returns the versions that c has retired, and that are known to have lost their files, the latest first. No origin
-// can prove those, so donors keep them until a discard, which then gives up their last copies. It reads no weights and asks no web server.
-func Fileless(f *Folder, c catalog.Catalog) (fileless []catalog.Model) {
-	var takenPaths []string
-	// A path or a web address holds the latest version that has been published from it.
-	hasFiles := func(m catalog.Model) bool {
-		if m.URL != "" {
-			taken := slices.Contains(takenPaths, m.URL)
-			takenPaths = append(takenPaths, m.URL)
-			return !taken
-		}
-		source, err := f.source(m)
-		if err != nil {
-			return false
-		}
-		found := true
-		for i, path := range source.Paths {
-			info, err := os.Stat(path)
-			found = found && err == nil && info.Size() == source.Manifest.FileBytes()[i] && !slices.Contains(takenPaths, path)
-		}
-		takenPaths = append(takenPaths, source.Paths...)
-		return found
-	}
-	for _, m := range c.All() {
-		hasFiles(m)
-	}
+// Retired returns the versions that c has retired, the latest first.
+func Retired(f *Folder, c catalog.Catalog) (retired []catalog.Model) {
 	entries := f.unlistedEntries()
 	for _, r := range slices.Backward(c.Retired) {
 		m := catalog.Model{Name: r.Name, Manifest: r.Manifest}
 		if i := slices.IndexFunc(entries, func(entry catalog.Model) bool { return entry.Manifest == r.Manifest }); i >= 0 {
 			m = entries[i]
 		}
-		if !c.IsStaged(m.ID()) && !hasFiles(m) {
-			fileless = append(fileless, m)
+		if !c.IsStaged(m.ID()) {
+			retired = append(retired, m)
 		}
 	}
-	return fileless
+	return retired
+}
+
+// Fileless returns those of the Retired versions whose files are gone, or fail a sample. No origin can prove those, so donors keep
+// them until a discard, which then gives up their last copies. It calls openURL to read a file on a web server.
+func Fileless(f *Folder, c catalog.Catalog, openURL func(address string) (gguf.Source, error)) []catalog.Model {
+	// A path or a web address holds the latest version that has been published from it. A sample might not tell, since versions share slices.
+	var takenPlaces []string
+	take := func(m catalog.Model) (source *Source, wasFree bool) {
+		source, err := f.source(m)
+		if err != nil {
+			return nil, false
+		}
+		places := source.Paths
+		if m.URL != "" {
+			places = []string{m.URL}
+		}
+		wasFree = !slices.ContainsFunc(places, func(place string) bool { return slices.Contains(takenPlaces, place) })
+		takenPlaces = append(takenPlaces, places...)
+		return source, wasFree
+	}
+	for _, m := range c.All() {
+		take(m)
+	}
+	return slices.DeleteFunc(Retired(f, c), func(m catalog.Model) bool {
+		source, wasFree := take(m)
+		if m.URL != "" {
+			return wasFree && webHas(source.Manifest, m.URL, openURL)
+		}
+		return wasFree && diskHas(source)
+	})
+}
+
+func diskHas(s *Source) bool {
+	var files []*io.SectionReader
+	for _, path := range s.Paths {
+		f, err := os.Open(path)
+		if err != nil {
+			return false
+		}
+		defer f.Close()
+		info, err := f.Stat()
+		if err != nil {
+			return false
+		}
+		files = append(files, io.NewSectionReader(f, 0, info.Size()))
+	}
+	return passSample(s.Manifest, files)
+}
+
+func webHas(m *manifest.Manifest, address string, open func(address string) (gguf.Source, error)) bool {
+	model, _, err := openWebModel(address, open)
+	if err != nil {
+		return false
+	}
+	defer model.Close()
+	var files []*io.SectionReader
+	for _, part := range model {
+		files = append(files, io.NewSectionReader(part, 0, part.Size))
+	}
+	return passSample(m, files)
+}
+
+// passSample reports whether some files have a model's sizes, and its first, middle and last slices.
+func passSample(m *manifest.Manifest, files []*io.SectionReader) bool {
+	if !slices.EqualFunc(files, m.FileBytes(), func(f *io.SectionReader, bytes int64) bool { return f.Size() == bytes }) {
+		return false
+	}
+	return !slices.ContainsFunc([]int{0, m.Len() / 2, m.Len() - 1}, func(i int) bool {
+		slice := m.Slice(i)
+		data := make([]byte, slice.Bytes)
+		return manifest.ReadExtents(files, m.Extents(i), 0, data) != nil || manifest.Cut(data, slice.ChunkBytes).Slice().Hash != slice.Hash
+	})
 }

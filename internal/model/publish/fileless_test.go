@@ -13,15 +13,16 @@ import (
 func TestAVersionIsFilelessIfItsFileIsGoneOrHasBecomeAnothers(t *testing.T) {
 	f := newFolder(t)
 	var versions []manifest.Hash
-	for i := range uint64(5) {
+	for i := range uint64(6) {
 		versions = append(versions, publishTiny(t, f, "m", i+1))
 	}
-	deleted, cut, overwritten, listed := versions[1], versions[2], versions[3], versions[4]
+	deleted, cut, overwritten, swapped, listed := versions[1], versions[2], versions[3], versions[4], versions[5]
 	pathOf := func(h manifest.Hash) string { return must(f.source(catalog.Model{Manifest: h})).Paths[0] }
 	check(t, os.Remove(pathOf(deleted)), os.Truncate(pathOf(cut), 10))
 	check(t, os.WriteFile(f.modelPath(overwritten, filesSuffix), must(os.ReadFile(f.modelPath(listed, filesSuffix))), 0o644))
-	got := Fileless(f, must(f.Catalog()))
-	if want := []manifest.Hash{overwritten, cut, deleted}; !slices.Equal(manifestsOf(got), want) || got[0].Bytes == 0 {
+	check(t, os.WriteFile(pathOf(swapped), must(os.ReadFile(pathOf(listed))), 0o644)) // The two have one size.
+	got := Fileless(f, must(f.Catalog()), nil)
+	if want := []manifest.Hash{swapped, overwritten, cut, deleted}; !slices.Equal(manifestsOf(got), want) || got[0].Bytes == 0 {
 		t.Errorf("the fileless versions are %v, want %v", got, want)
 	}
 }
@@ -34,15 +35,24 @@ type renamed struct {
 
 func (r renamed) Name() string { return r.address }
 
-func TestAVersionIsFilelessIfItsWebAddressHasBecomeAnothers(t *testing.T) {
+func TestAVersionIsFilelessIfItsWebAddressIsGoneOrHasBecomeAnothers(t *testing.T) {
 	f := newFolder(t)
+	const whole, dropped, swapped, reused = "https://example.org/1/m.gguf", "https://example.org/2/m.gguf", "https://example.org/3/m.gguf", "https://example.org/m.gguf"
+	served := make(map[string]func() (gguf.Source, error))
+	open := func(address string) (gguf.Source, error) {
+		source, err := served[address]()
+		return renamed{source, address}, err
+	}
 	var versions []manifest.Hash
-	for i, address := range []string{"https://example.org/1/m.gguf", "https://example.org/m.gguf", "https://example.org/m.gguf"} {
+	for i, address := range []string{whole, dropped, swapped, reused, reused} {
 		site := serveModel(t, tiny(uint64(i+1)).Write(t), true)
-		open := func(string) (gguf.Source, error) { return renamed{must(site.open(site.address)), address}, nil }
+		served[address] = func() (gguf.Source, error) { return site.open(site.address) }
 		versions = append(versions, must(f.PublishURL(t.Context(), address, open, Options{Name: "m"})).Manifest)
 	}
-	if got, want := manifestsOf(Fileless(f, must(f.Catalog()))), versions[1:2]; !slices.Equal(got, want) {
+	served[dropped] = func() (gguf.Source, error) { return nil, os.ErrNotExist }
+	served[swapped] = served[reused]
+	want := []manifest.Hash{versions[3], versions[2], versions[1]}
+	if got := manifestsOf(Fileless(f, must(f.Catalog()), open)); !slices.Equal(got, want) {
 		t.Errorf("the fileless versions are %v, want %v", got, want)
 	}
 }
