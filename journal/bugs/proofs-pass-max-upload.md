@@ -1,6 +1,6 @@
 # A donor's proofs took it over its `max-upload`
 
-**Fixed,** at the second try. Messages that carry no weights stay outside the cap.
+**Fixed,** in two steps: proofs wait for the cap, and weights make room under it for everything else.
 
 **Found by** outside storms, in which capped donors sent up to 55% over the cap on the wire for 20 s.
 
@@ -20,7 +20,7 @@ That is only a part of the storms' excess. We ran the start of one again, once, 
 | handshakes | 10 | 70 |
 | repeats of lost packets | 3 to 14 | not noted |
 
-The last five rows are no weights, and `max-upload` has never covered them. They follow the node's peers and downloads, and not its cap, so the documents were wrong to call them a few percent.
+The last five rows are no weights, and `max-upload` did not cover them. They follow the node's peers and downloads, and not its cap, so the documents were wrong to call them a few percent.
 
 In five storms, the counter of weights ran over a second ahead of the cap twice. Both times an `import` had just ended in that process. The counter includes what a machine's own nodes pass to each other, which is the likely cause; that was not shown by itself.
 
@@ -46,13 +46,16 @@ That makes some witnesses slow, so a donor no longer waits for one that another 
 
 A capped witness proves 40 slices a second for each Mbit/s, or 20 while it is busy. Nobody takes over while 16 slow anchors are being asked at once.
 
+**The rest of the table.** Later storms still saw 1.39 Mbit/s under a cap of 1, and that was real. Ten chatters pulled slices of 20 kB from one donor, each machine in a network namespace, and its device counted 1.28 and 1.27 Mbit/s over two spans of 20 s.
+A process already counts its bytes on the wire each second, for `monthly-cap`. It now lowers the rate of weights by half of each second's excess, down to half of the cap. The same run then counted 1.02 twice, with Ethernet's headers. Weights get about a quarter less under such a cap.
+
 **Tried.** In 1ec0fda3, proofs went ahead of weights, and took at most half of the cap. The witness then sent under 100 kbit/s, and evictions under twelve chats were as quick as before.
 But an outside test showed that one enrolled donor with a cap of 200 kbit/s then held up another's lowered `disk`, which had taken 4 s, although the seed and two uncapped witnesses had every slice. `retain.Plan` deals equal shares, and a slow witness never fails. So we undid it.
 
 Letting proofs queue with weights held the cap too (106 kbit/s). But each would wait a twentieth of a second for every network that is fetching, and an eviction's patience is one or two seconds.
 
 **Rejected on paper.** If proofs were only charged afterwards, one stranger could take 240 kbit/s from weights, and a burst would stall a donor of 1 Mbit/s for 12 s.
-Charging all of the table to the cap would take a quarter to a third of such a donor's weights, and could not hold a cap below 300 kbit/s at all.
+Charging all of the table to the cap, with no floor, would leave nothing for weights below 300 kbit/s.
 A capped witness could answer "busy" at once. But that fails an eviction which needs it, and shedding would leave its share to the next round, which deals it one again.
 
 **Test.** `TestADonorsProofsCountAgainstItsCapOnUpload`, `TestQuickAnchorsTakeOverFromACappedWitness`, `TestARetiredModelMakesWayPastACappedWitness`, `TestEvictionsPassOverACappedWitness`,

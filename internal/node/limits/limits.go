@@ -117,6 +117,7 @@ type Enforcer struct {
 	// othersBytes is this month's traffic in otherLedgers. It is read only while there is a monthly cap.
 	othersBytes int64
 	up, down    sharedCap
+	upOverhead  overheadShare
 	// saveFailed means that the last attempt to save the ledger failed.
 	saveFailed bool
 	// reason says why the nodes are paused, or is empty if they are not.
@@ -212,7 +213,7 @@ func (e *Enforcer) limit(cfg node.Config, role wire.Role) node.Config {
 // limitsFor returns the limits that now apply to a node in the given role. The caller must hold e.mu.
 func (e *Enforcer) limitsFor(role wire.Role) node.Limits {
 	l := e.limits.For(role, e.monthBytes())
-	l.UpBytesPerS = e.up.share(e.limits.MaxUpload)
+	l.UpBytesPerS = e.upOverhead.leftOf(e.up.share(e.limits.MaxUpload))
 	l.DownBytesPerS = e.down.share(e.limits.MaxDownload)
 	return l
 }
@@ -263,6 +264,9 @@ func (e *Enforcer) check() (changed bool) {
 	}
 
 	upChanged := e.up.update(now, e.ledger.SentBytes, e.limits.MaxUpload)
+	if e.up.measuredAt.Equal(now) && !upChanged {
+		upChanged = e.upOverhead.follow(e.up.bytesPerS, e.up.share(e.limits.MaxUpload))
+	}
 	downChanged := e.down.update(now, e.ledger.ReceivedBytes, e.limits.MaxDownload)
 	if upChanged || downChanged || e.limits.idleHaltReason(e.monthBytes()) != e.idleHalted {
 		e.apply()

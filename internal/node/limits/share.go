@@ -28,6 +28,8 @@ type sharedCap struct {
 	// movedBytes is how much the process had moved at measuredAt.
 	movedBytes int64
 	measuredAt time.Time
+	// bytesPerS is the rate of the last measurement.
+	bytesPerS float64
 }
 
 func newSharedCap(direction, ledgerPath string, otherLedgers []string, movedBytes int64) sharedCap {
@@ -45,14 +47,35 @@ func (c *sharedCap) share(limit units.BytesPerS) int64 {
 // update announces whether this process is using the cap, given all that it has moved, and reports whether its share has changed.
 func (c *sharedCap) update(now time.Time, movedBytes int64, limit units.BytesPerS) (changed bool) {
 	if elapsed := now.Sub(c.measuredAt); elapsed >= checkEvery/2 {
-		bytesPerS := float64(movedBytes-c.movedBytes) / elapsed.Seconds()
+		c.bytesPerS = float64(movedBytes-c.movedBytes) / elapsed.Seconds()
 		c.movedBytes = movedBytes
 		c.measuredAt = now
-		c.announce(limit > 0 && bytesPerS > busyShare*float64(limit))
+		c.announce(limit > 0 && c.bytesPerS > busyShare*float64(limit))
 	}
 	before := c.others
 	c.countOthers(limit)
 	return c.others != before
+}
+
+// An overheadShare is the part of max-upload that weights may not use. Only weights and proofs wait for a node's limiter. Headers,
+// probes, acknowledgements and other messages follow its peers and downloads, and on a low cap are a third of it. They cannot wait,
+// so weights make room for them, but always keep half.
+type overheadShare float64
+
+// follow moves the share halfway to what would have held the last measured rate on the wire to a cap.
+func (o *overheadShare) follow(bytesPerS float64, capBytesPerS int64) (changed bool) {
+	before := *o
+	*o = 0
+	if capBytesPerS > 0 {
+		excess := overheadShare(bytesPerS/float64(capBytesPerS) - 1)
+		*o = min(max(before+excess/2, 0), 0.5)
+	}
+	return *o != before
+}
+
+// leftOf returns what weights may use of a cap.
+func (o overheadShare) leftOf(capBytesPerS int64) int64 {
+	return capBytesPerS - int64(float64(o)*float64(capBytesPerS))
 }
 
 // lockPath names one of a ledger's lock files. They are numbered from zero with no gaps, since several commands can use one ledger.

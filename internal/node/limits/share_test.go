@@ -50,6 +50,26 @@ func TestAFoldersProcessesShareTheCapOnUpload(t *testing.T) {
 	})
 }
 
+func TestWeightsMakeRoomUnderTheCapForOtherTraffic(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 100_000
+		e := Open(filepath.Join(t.TempDir(), "donor.json"), Limits{MaxUpload: limit}, slog.New(slog.DiscardHandler))
+		defer e.Close()
+		var donor uploader
+		e.Add(&donor, wire.Donor)
+		time.Sleep(checkEvery / 2)
+		for _, c := range []struct{ other, weights int64 }{{30_000, 70_000}, {5_000, 95_000}, {900_000, 50_000}, {0, limit}} {
+			for range 8 {
+				donor.sent.Add(donor.bytesPerS.Load() + c.other)
+				time.Sleep(time.Second)
+			}
+			if got := donor.bytesPerS.Load(); got > c.weights+limit/100 || got < c.weights-limit/100 {
+				t.Errorf("beside %d other bytes a second, weights get %d, want %d", c.other, got, c.weights)
+			}
+		}
+	})
+}
+
 // A downloader is a fake node that records its cap on download.
 type downloader struct{ bytesPerS, received atomic.Int64 }
 
