@@ -17,15 +17,18 @@ const (
 	Ended Kind = "ended"
 	// Relayed says that a donor has fetched more weights on behalf of other peers. The note's Bytes says how many.
 	Relayed Kind = "relayed"
+	// Gauged says how an observed node stands. The note has Gauges.
+	Gauged Kind = "gauged"
 )
 
 // Note is one line of a node's output.
 type Note struct {
-	Kind  Kind
-	At    Instant
-	Turn  int
-	Error string
-	Bytes int64 `json:",omitempty"`
+	Kind   Kind
+	At     Instant
+	Turn   int
+	Error  string
+	Bytes  int64   `json:",omitempty"`
+	Gauges *Gauges `json:",omitempty"`
 	Outcome
 }
 
@@ -35,6 +38,8 @@ type Outcome struct {
 	Misses      []Miss
 	// Waits splits the turn's waiting by cause, as the node itself sees it.
 	Waits map[string]Wait
+	// Course is zero unless the node is observed.
+	Course Course `json:",omitzero"`
 }
 
 // addWait records what the turn added to a node's total for one cause.

@@ -89,13 +89,13 @@ func (in *Internet) Close() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, ns := range in.spaces {
-		ns.close()
+		ns.Close()
 	}
 	in.spaces = nil
 }
 
 func (in *Internet) newSpace() (*Namespace, error) {
-	ns, err := newNamespace()
+	ns, err := New()
 	if err == nil {
 		in.mu.Lock()
 		defer in.mu.Unlock()

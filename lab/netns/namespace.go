@@ -21,7 +21,8 @@ type Namespace struct {
 	work   chan func()
 }
 
-func newNamespace() (*Namespace, error) {
+// New returns an empty Namespace, or an error that wraps ErrUnavailable.
+func New() (*Namespace, error) {
 	ns := &Namespace{work: make(chan func())}
 	made := make(chan error)
 	go ns.runThread(made)
@@ -29,7 +30,7 @@ func newNamespace() (*Namespace, error) {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	if err := ns.IP("link set lo up"); err != nil {
-		ns.close()
+		ns.Close()
 		return nil, err
 	}
 	return ns, nil
@@ -57,7 +58,8 @@ func (ns *Namespace) runThread(made chan<- error) {
 	}
 }
 
-func (ns *Namespace) close() { close(ns.work) }
+// Close removes the Namespace, and kills what runs in it.
+func (ns *Namespace) Close() { close(ns.work) }
 
 // Path returns a name by which another program can enter the namespace.
 func (ns *Namespace) Path() string {

@@ -56,7 +56,7 @@ func TestLostTimeAddsUpToTheExcess(t *testing.T) {
 		8: {"queue": 3, "dial": 1, "tail": 0},
 		5: {"queue": 3, "dial": 1, "tail": 0, surplus: 3},
 	} {
-		if got := lostS(waits, downBytesPerS, floorS); !maps.Equal(got, want) {
+		if got := LostS(waits, downBytesPerS, floorS); !maps.Equal(got, want) {
 			t.Errorf("with a floor of %v s: got %v, want %v", floorS, got, want)
 		}
 	}

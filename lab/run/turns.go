@@ -34,7 +34,7 @@ func (s *swarm) turnOf(h *host, i int, need plan.Need) report.Turn {
 	default:
 		t.StallS = report.Seconds(endedS - seen.beganS - h.Chat.Turns[i].ComputeS(model))
 		t.ReplySHA256 = seen.end.ReplySHA256
-		t.LostS = lostS(seen.end.Waits, h.Link.DownMbit*1e6/8/s.plan.Scenario.Scale, float64(t.FloorS))
+		t.LostS = LostS(seen.end.Waits, h.Link.DownMbit*1e6/8/s.plan.Scenario.Scale, float64(t.FloorS))
 		t.Waits = waitsOf(workload.Slices(s.manifestOf(h), need), seen.end.Misses)
 	}
 	return t
@@ -60,9 +60,9 @@ func (h *host) struck(t turn, endedS float64) bool {
 // were fetched again. The node takes them all for progress.
 const surplus = "surplus"
 
-// lostS returns the seconds lost to each cause: its wait, less the time that the
+// LostS returns the seconds lost to each cause: its wait, less the time that the
 // bytes which came meanwhile would take on the downlink.
-func lostS(waits map[string]member.Wait, downBytesPerS, floorS float64) map[string]float64 {
+func LostS(waits map[string]member.Wait, downBytesPerS, floorS float64) map[string]float64 {
 	lost := map[string]float64{}
 	carryingS := 0.0
 	rounded := func(seconds float64) float64 { return math.Round(seconds*1e3) / 1e3 }
