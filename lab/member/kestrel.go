@@ -167,12 +167,15 @@ func (k *kestrel) Chat(ctx context.Context, turn workload.Turn) (outcome Outcome
 	before := k.Stats().Waits
 	end := k.pager.Turn()
 	k.pager.Prompt(chatter.PromptTokens(k.model, turn.Request))
-	outcome.ReplySHA256, err = turn.Play(ctx, k.engine, k.pager.Token)
+	outcome.ReplySHA256, err = turn.Play(ctx, k.engine, func() {
+		k.stopwatch.Wrote()
+		k.pager.Token()
+	})
 	end()
 	for cause, w := range k.Stats().Waits {
 		outcome.addWait(schedule.Cause(cause).String(), Wait(before[cause]), Wait(w))
 	}
-	outcome.Misses = k.stopwatch.Lap()
+	outcome.Lap = k.stopwatch.Lap()
 	return outcome, err
 }
 

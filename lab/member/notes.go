@@ -35,11 +35,18 @@ type Note struct {
 // Outcome is what became of one turn.
 type Outcome struct {
 	ReplySHA256 string
-	Misses      []Miss
+	Lap
 	// Waits splits the turn's waiting by cause, as the node itself sees it.
 	Waits map[string]Wait
 	// Course is zero unless the node is observed.
 	Course Course `json:",omitzero"`
+}
+
+// Lap is what a Stopwatch timed in one turn.
+type Lap struct {
+	Misses []Miss
+	// FirstAsk and FirstAnswer enclose the engine's first ask, which is for the dense weights.
+	FirstAsk, FirstAnswer, FirstToken Instant
 }
 
 // addWait records what the turn added to a node's total for one cause.

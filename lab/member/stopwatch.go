@@ -18,11 +18,13 @@ type Stopwatch struct {
 	asked   time.Time
 	waiting map[int]bool
 	lone    bool
-	misses  []Miss
+	lap     Lap
 }
 
 // Acquire implements engine.Weights.
 func (s *Stopwatch) Acquire(ctx context.Context, ask []int) (release func(), err error) {
+	s.mark(&s.lap.FirstAsk)
+	defer s.mark(&s.lap.FirstAnswer)
 	if s.Ready(ask) {
 		return s.Weights.Acquire(ctx, ask)
 	}
@@ -52,16 +54,28 @@ func (s *Stopwatch) Arrived(indexes ...int) {
 	for _, slice := range indexes {
 		if s.waiting[slice] {
 			delete(s.waiting, slice)
-			s.misses = append(s.misses, Miss{Slice: slice, WaitS: float32(time.Since(s.asked).Seconds()), Lone: s.lone})
+			s.lap.Misses = append(s.lap.Misses, Miss{Slice: slice, WaitS: float32(time.Since(s.asked).Seconds()), Lone: s.lone})
 		}
 	}
 }
 
-// Lap returns the misses since the last call.
-func (s *Stopwatch) Lap() []Miss {
+// Wrote says that the engine has written a token.
+func (s *Stopwatch) Wrote() { s.mark(&s.lap.FirstToken) }
+
+// mark sets one of the lap's instants, unless it is set.
+func (s *Stopwatch) mark(at *Instant) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	misses := s.misses
-	s.misses = nil
-	return misses
+	if *at == 0 {
+		*at = Now()
+	}
+}
+
+// Lap returns what has been timed since the last call.
+func (s *Stopwatch) Lap() Lap {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	lap := s.lap
+	s.lap = Lap{}
+	return lap
 }

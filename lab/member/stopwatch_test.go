@@ -33,7 +33,7 @@ func TestStopwatch(t *testing.T) {
 			s.Acquire(t.Context(), ask)
 		}
 		want := []Miss{{Slice: 1, WaitS: 1}, {Slice: 2, WaitS: 3}, {Slice: 3, WaitS: 3, Lone: true}}
-		if got := s.Lap(); !reflect.DeepEqual(got, want) || s.Lap() != nil {
+		if got := s.Lap().Misses; !reflect.DeepEqual(got, want) || s.Lap().Misses != nil {
 			t.Errorf("got %v, want %v", got, want)
 		}
 	})

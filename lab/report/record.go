@@ -3,6 +3,7 @@ package report
 import (
 	"time"
 
+	"github.com/kestrel-commons/kestrel/lab/phases"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 	"github.com/kestrel-commons/kestrel/lab/uplinks"
@@ -22,6 +23,8 @@ type Record struct {
 	SetupS, RunS float64
 
 	Turns []Turn
+	// FirstChats holds the phases of first turns. It is empty if the nodes were whole programs.
+	FirstChats []phases.Chat
 	// Nodes lists the nodes that ran at some time.
 	Nodes     []Node
 	Deaths    []Death

@@ -8,15 +8,18 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/kestrel-commons/kestrel/lab/phases"
 )
 
-// Write puts turns.jsonl, report.json, report.html and links.csv in dir.
+// Write puts turns.jsonl, report.json, report.html, links.csv and phases.txt in dir.
 func (r *Report) Write(dir string) error {
 	for name, write := range map[string]func(io.Writer) error{
 		"turns.jsonl": r.writeTurns,
 		"report.json": r.writeJSON,
 		"report.html": r.writeHTML,
 		"links.csv":   r.writeLinks,
+		"phases.txt":  r.writePhases,
 	} {
 		var text bytes.Buffer
 		if err := write(&text); err != nil {
@@ -77,6 +80,11 @@ func (r *Report) writeLinks(w io.Writer) error {
 		}
 	}
 	return nil
+}
+
+func (r *Report) writePhases(w io.Writer) error {
+	_, err := io.WriteString(w, phases.Tables(r.record.FirstChats))
+	return err
 }
 
 func (r *Report) writeJSON(w io.Writer) error {

@@ -38,6 +38,9 @@ func (s *swarm) conclude(ref *workload.Reference) {
 			t.IdealStallS = report.Seconds(ideal[h.ID][i])
 			t.BestStallS = report.Seconds(best[h.ID][i])
 			rec.Turns = append(rec.Turns, t)
+			if i == 0 {
+				s.noteFirstChat(h, t, need)
+			}
 		}
 		if h.arrived {
 			rec.SeedDistinctBytes += s.fabric.Counts(h.ID).DistinctSent

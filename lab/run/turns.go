@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/lab/member"
+	"github.com/kestrel-commons/kestrel/lab/phases"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/report"
 	"github.com/kestrel-commons/kestrel/lab/workload"
@@ -38,6 +39,22 @@ func (s *swarm) turnOf(h *host, i int, need plan.Need) report.Turn {
 		t.Waits = waitsOf(workload.Slices(s.manifestOf(h), need), seen.end.Misses)
 	}
 	return t
+}
+
+// noteFirstChat adds a chatter's first turn to the record's phases, if the turn finished undisturbed and the node could time it.
+func (s *swarm) noteFirstChat(h *host, t report.Turn, need plan.Need) {
+	end := h.turns[0].end
+	if t.Error != "" || t.Struck || end.FirstToken == 0 {
+		return
+	}
+	chat := phases.Chat{
+		Node: h.Node, Model: s.plan.Scenario.Model(h.Chat.Model), Need: need,
+		BeganS: t.BeganS, PerfectStallS: float64(t.BestStallS), LostS: t.LostS,
+	}
+	for phase, at := range [phases.Phases]member.Instant{end.FirstAsk, end.FirstAnswer, end.FirstToken, end.At} {
+		chat.EndedS[phase] = s.clock.seconds(at) - t.BeganS
+	}
+	s.record.FirstChats = append(s.record.FirstChats, chat)
 }
 
 func (s *swarm) endOf(t turn) float64 {

@@ -179,8 +179,8 @@ func (p *peer) Chat(ctx context.Context, turn workload.Turn) (outcome member.Out
 			return outcome, err
 		}
 	}
-	outcome.ReplySHA256, err = turn.Play(ctx, p.engine, nil)
-	outcome.Misses = p.stopwatch.Lap()
+	outcome.ReplySHA256, err = turn.Play(ctx, p.engine, p.stopwatch.Wrote)
+	outcome.Lap = p.stopwatch.Lap()
 	return outcome, err
 }
 
