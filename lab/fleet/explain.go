@@ -88,10 +88,10 @@ func (o *outcome) explainPhases(w io.Writer) {
 		}
 		course := t.End.Course
 		phase("a tracker", course.Joined)
-		phase("catalogue and manifest", course.Manifest)
+		phase("catalogue and manifest", t.End.FirstAsk)
 		phase("first lookup", course.FirstLookup)
-		phase("dense weights", course.Dense)
-		phase("first token", course.FirstToken)
+		phase("dense weights", t.End.FirstAnswer)
+		phase("first token", t.End.FirstToken)
 		phase("reply", t.End.At)
 		add(which+"reply, in the perfect swarm", secondsBetween(t.Began, t.End.At)-float64(t.StallS-t.BestStallS))
 		add(which+"reply, with the downlink always full", secondsBetween(t.Began, t.End.At)-t.excessS())

@@ -18,6 +18,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/lab/fluid"
 	"github.com/kestrel-commons/kestrel/lab/member"
+	"github.com/kestrel-commons/kestrel/lab/phases"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/report"
 	"github.com/kestrel-commons/kestrel/lab/run"
@@ -38,6 +39,7 @@ type outcome struct {
 type turn struct {
 	report.Turn
 	node    *plan.Node
+	need    plan.Need
 	machine *record
 	turnRecord
 }
@@ -177,7 +179,7 @@ func (o *outcome) compare(ref *workload.Reference) error {
 	for id, needs := range ref.Needs {
 		n := &o.plan.Nodes[id]
 		for i, need := range needs {
-			t := turn{node: n, machine: o.machines[machineOf[id]], Turn: report.Turn{
+			t := turn{node: n, need: need, machine: o.machines[machineOf[id]], Turn: report.Turn{
 				Node: n.Name(), Group: n.Group, Turn: i, DownMbit: n.Link.DownMbit, Link: n.Link.String(), NAT: n.NAT, StallS: report.Forever(),
 				FloorS: report.Seconds(need.FloorS(model, n.Link) * o.weightScale() / o.plan.Scenario.Scale), ReferenceSHA256: ref.Replies[id][i],
 			}}
@@ -235,6 +237,15 @@ func (o *outcome) labRecord() *report.Record {
 	}
 	for _, t := range o.turns {
 		rec.Turns = append(rec.Turns, t.Turn)
+		if t.Turn.Turn == 0 && t.isOver() && !o.Weightless {
+			chat := phases.Chat{
+				Node: t.node, Model: &o.plan.Scenario.Models[0], Need: t.need, BeganS: t.BeganS, PerfectStallS: float64(t.BestStallS), LostS: t.LostS,
+			}
+			for phase, at := range [phases.Phases]member.Instant{t.End.FirstAsk, t.End.FirstAnswer, t.End.FirstToken, t.End.At} {
+				chat.EndedS[phase] = secondsBetween(t.Began, at)
+			}
+			rec.FirstChats = append(rec.FirstChats, chat)
+		}
 	}
 	for _, k := range o.Kills {
 		rec.Marks = append(rec.Marks, report.Mark{AtS: k.AtS, What: "kill " + o.plan.Nodes[k.Node].Name()})

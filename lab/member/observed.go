@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/lab/link"
@@ -43,9 +42,10 @@ type Gauges struct {
 	CaughtUp         bool
 }
 
-// Course says when a turn reached each of its phases, and where its process's time went. A phase that it skipped is zero.
+// Course says what an observed node adds to a turn's Lap, and where its process's time went.
 type Course struct {
-	Joined, Manifest, FirstLookup, Dense, FirstToken Instant
+	// Joined is when the node first had a tracker, and FirstLookup when one first answered it in this turn.
+	Joined, FirstLookup Instant
 	// Running, Runnable and OnDisk add up the time that the process's threads ran, waited for a core, and waited for the disk.
 	// Linux counts the last only if kernel.task_delayacct is set.
 	Running, Runnable, OnDisk time.Duration
@@ -80,13 +80,9 @@ func Observed(pacer *link.Pacer) System {
 type observed struct {
 	*kestrel
 	pacer *link.Pacer
-	// Weights is the pager, whose asks show how far a turn has come.
-	engine.Weights
 
 	mu     sync.Mutex
 	course Course
-	// expertAsks counts the turn's asks for experts. The engine makes one for each layer of each pass.
-	expertAsks int
 	// spent holds the process's times as of the end of the last turn.
 	spent Course
 }
@@ -120,19 +116,7 @@ func (o *observed) noteLookup(took time.Duration) {
 }
 
 func (o *observed) Chat(ctx context.Context, turn workload.Turn) (outcome Outcome, err error) {
-	var started Wait
-	if o.engine == nil {
-		if err := o.load(ctx); err != nil {
-			return outcome, err
-		}
-		started.Time = time.Duration(Now() - o.spec.Started)
-		o.update(func(c *Course) { c.Manifest = Now() })
-		o.Weights = o.stopwatch.Weights
-		o.stopwatch.Weights = o
-	}
-	o.expertAsks = 0
 	outcome, err = o.kestrel.Chat(ctx, turn)
-	outcome.addWait(startUp, Wait{}, started)
 	var sample []Miss
 	for i := o.spec.ID % missesPerSample; i < len(outcome.Misses); i += missesPerSample {
 		sample = append(sample, outcome.Misses[i])
@@ -149,24 +133,6 @@ func (o *observed) Chat(ctx context.Context, turn workload.Turn) (outcome Outcom
 	})
 	o.spent = spent
 	return outcome, err
-}
-
-// Acquire implements engine.Weights.
-func (o *observed) Acquire(ctx context.Context, ask []int) (release func(), err error) {
-	release, err = o.Weights.Acquire(ctx, ask)
-	if ask[0] < o.model.Dense() {
-		o.update(func(c *Course) { c.Dense = Now() })
-		return release, err
-	}
-	o.expertAsks++
-	if _, hasLaterLayer := o.model.Expert(o.expertAsks, 0); !hasLaterLayer {
-		o.update(func(c *Course) {
-			if c.FirstToken == 0 {
-				c.FirstToken = Now()
-			}
-		})
-	}
-	return release, err
 }
 
 func (o *observed) gauges() *Gauges {
