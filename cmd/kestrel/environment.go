@@ -111,6 +111,7 @@ func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *s
 		NamedPeers:    env.node.peers,
 		Private:       env.node.private && role == wire.Chatter,
 		Patience:      patience,
+		Preload:       env.node.preload,
 		InInvites:     env.node.inInvites,
 		Mirror:        env.node.mirror.Mirrored,
 		Choice:        env.node.choice(),

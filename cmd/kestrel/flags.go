@@ -41,6 +41,7 @@ type nodeOptions struct {
 	mirror    mirrorFlag
 	only      modelNames
 	except    modelNames
+	preload   modelNames
 	patience  time.Duration
 	tokenTime time.Duration
 

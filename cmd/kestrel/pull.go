@@ -29,7 +29,10 @@ interrupted or cancelled. Only kestrel rm deletes them.
 With --background, pull returns at once. A running kestrel serve or kestrel donate then downloads the whole
 model whenever your connection is idle, at a lower priority than anyone's chat, and continues after a restart.
 It follows a new version that has mostly the same weights, and stops at any other.
-To see how far it has got, run kestrel list.`,
+To see how far it has got, run kestrel list.
+
+You can pull a model that the operator has staged, so that it is here when it is released. It answers only from
+then on. If an earlier version has been released, ask for the new one as MODEL@staged.`,
 		Example:           "  kestrel pull synth\n  kestrel pull --all synth\n  kestrel pull --background synth",
 		Args:              takes(1, 1),
 		ValidArgsFunction: completeModel(env),
@@ -103,6 +106,9 @@ func reportHolding(env *environment, m inventory.Model) error {
 	err := env.report(m, func(w io.Writer) {
 		fmt.Fprintf(w, "This machine has %s of %s: %d of its %d slices.\n", localShare(m), m.Ref(), m.LocalSlices, m.Slices)
 	})
+	if m.Retired == inventory.Staged {
+		env.note("It will answer once the operator has released it.")
+	}
 	if err != nil || m.Engine != manifest.EngineLlama {
 		return err
 	}

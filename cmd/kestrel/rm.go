@@ -64,7 +64,7 @@ while any of its weights are here.`,
 			})
 		},
 	}
-	cmd.Flags().BoolVar(&withdrawn, "withdrawn", false, "delete the weights of all models that the operator has replaced or withdrawn")
+	cmd.Flags().BoolVar(&withdrawn, "withdrawn", false, "delete the weights of all models that the operator has replaced, withdrawn or cancelled")
 	env.node.declareChatter(cmd)
 	env.declareJSON(cmd)
 	return cmd

@@ -39,7 +39,8 @@ invite.`,
 func declareAPIFlags(env *environment, cmd *cobra.Command) {
 	declareDaemonFlags(env, cmd, volunteerHTTP)
 	cmd.Flags().StringVar(&env.http.origins, "allow-origin", "", "let web pages from these `sites` use the chat APIs, such as https://chat.example,chrome-extension://*")
-	settings.Declare(cmd.Flags(), "allow-origin")
+	cmd.Flags().Var(&env.node.preload, "preload", "fetch these models before their release, while your connection is idle and if they fit, as in --preload qwen3,glm")
+	settings.Declare(cmd.Flags(), "allow-origin", "preload")
 }
 
 func runServe(ctx context.Context, env *environment) (err error) {

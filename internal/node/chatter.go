@@ -25,7 +25,7 @@ func StartChatter(ctx context.Context, cfg Config) (*Chatter, error) {
 			DataDir: cfg.DataDir, SwarmDir: n.swarmDir, Metadata: n.metadata, SiblingMetadata: cfg.siblingMetadata(),
 			Store: v.store, Inventory: v.inventory, Trackers: v.trackers, Exchange: v.exchange, DownloadCap: v.down,
 			Paused: v.Paused, Patience: cfg.Patience, Private: n.cfg.Private, TokenTime: cfg.TokenTime, Llama: cfg.Llama, Log: n.log,
-			EndedPrivacy:   lastEndedMark(cfg.DataDir),
+			EndedPrivacy: lastEndedMark(cfg.DataDir), Preload: cfg.Preload,
 			OwnedByService: cfg.OwnedByService, PublishedFrom: cfg.publishedFrom, BeforeChat: func() { v.chatted.Store(true) },
 		})
 		n.own(closerFunc(c.CloseEngines))

@@ -62,6 +62,8 @@ type Config struct {
 	// Paused, unless it is empty, starts the node paused, and gives the reason. See Peer.SetPaused.
 	Paused string
 
+	// Preload names the models whose staged versions a chatter fetches in the background, after ResumeIdle.
+	Preload []string
 	// Patience is how long a chat waits without any progress before it fails. Zero selects exchange.DefaultPatience.
 	Patience time.Duration
 	// TokenTime is how long the synthetic engine takes for each token, so that it can imitate a real model's speed.

@@ -193,7 +193,7 @@ func (c *Client) Demand(ctx context.Context, model manifest.ModelID) ([]wire.Dem
 
 // Model returns the manifest of a model, from the metadata or from whichever tracker or stand-in sends it first.
 func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, error) {
-	if _, here := c.cfg.Metadata.Named(name); !here {
+	if _, here := c.cfg.Metadata.WithKey(name); !here {
 		if _, err := c.raceForManifest(ctx, name); err != nil {
 			return nil, err
 		}
@@ -217,7 +217,7 @@ func (c *Client) raceForManifest(ctx context.Context, name string) (*manifest.Ma
 	if _, denied := errors.AsType[*wire.Denied](err); denied {
 		c.awaitSeedsVerdict(race)
 	}
-	if m, ok := c.cfg.Metadata.Named(name); ok {
+	if m, ok := c.cfg.Metadata.WithKey(name); ok {
 		return m, nil
 	}
 	if cause := context.Cause(race); errors.Is(cause, trackerclient.ErrUnknownModel) {
@@ -246,7 +246,7 @@ func (c *Client) fetchManifest(ctx context.Context, name string) error {
 	var unlistedSince time.Time
 	waitingSince := time.Now()
 	for {
-		if _, ok := c.cfg.Metadata.Named(name); ok {
+		if _, ok := c.cfg.Metadata.WithKey(name); ok {
 			return nil
 		}
 		pause := retry
@@ -258,7 +258,7 @@ func (c *Client) fetchManifest(ctx context.Context, name string) error {
 		if overdue {
 			c.doubtTrackers()
 		}
-		entry, listed := c.cfg.Metadata.Catalog().Named(name)
+		entry, listed := c.cfg.Metadata.Catalog().WithManifestKey(name)
 		advisers := c.advisers(entry.ID())
 		canAskStandIn := (outage || overdue) && listed && len(advisers) > 0
 		unknownToSeed := outage && !listed && c.seedLink() != nil
@@ -267,7 +267,7 @@ func (c *Client) fetchManifest(ctx context.Context, name string) error {
 			unlistedSince = time.Time{}
 		case canAskStandIn:
 			advisers[rand.IntN(len(advisers))].fetchManifest(ctx, name)
-			if _, ok := c.cfg.Metadata.Named(name); ok {
+			if _, ok := c.cfg.Metadata.WithKey(name); ok {
 				return nil
 			}
 			pause = tendEvery

@@ -69,6 +69,7 @@ type lister interface {
 
 func (b backend) List(ctx context.Context) ([]inventory.Model, error) {
 	models, err := b.list(ctx)
+	models = slices.DeleteFunc(models, inventory.Model.Unreleased)
 	for i, m := range models {
 		models[i].ContextTokens = b.contextOf(m)
 	}

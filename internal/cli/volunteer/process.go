@@ -128,7 +128,7 @@ func (p *Process) StartChatter(ctx context.Context) (*node.Chatter, error) {
 }
 
 // LazyChatter returns a chatter that starts when it is first used, so that a donor whose owner never chats pays nothing
-// for it. It starts at once if an earlier run left a background download unfinished, or the cache is over its cap.
+// for it. It starts at once if it has something to fetch in the background, or the cache is over its cap.
 func (p *Process) LazyChatter(ctx context.Context) *node.LazyChatter {
 	lazy := node.NewLazyChatter(func() (*node.Chatter, error) {
 		n, err := p.StartChatter(ctx)
@@ -137,7 +137,10 @@ func (p *Process) LazyChatter(ctx context.Context) *node.LazyChatter {
 		}
 		return n, err
 	})
-	if chatter.HasIdleGoals(p.cfg.Dir.Node(wire.Chatter), p.cfg.Invite.Root) || p.cfg.Dir.OverCache(p.cfg.Limits.Cache) {
+	p.mu.Lock()
+	preloads := len(p.cfg.NodeConfig(wire.Chatter).Preload) > 0
+	p.mu.Unlock()
+	if preloads || chatter.HasIdleGoals(p.cfg.Dir.Node(wire.Chatter), p.cfg.Invite.Root) || p.cfg.Dir.OverCache(p.cfg.Limits.Cache) {
 		if _, err := lazy.Get(); err != nil {
 			p.cfg.Log.Warn("cannot resume the background download of a model, or trim the cache", "error", err)
 		}

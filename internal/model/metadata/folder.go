@@ -88,6 +88,7 @@ func (f *folder) load(root catalog.Key) (*state, error) {
 		}
 	}
 	f.recover(s)
+	f.loadUnreleased(s)
 	return s, nil
 }
 
@@ -185,6 +186,11 @@ func (f *folder) save(s *state) error {
 			return err
 		}
 	}
+	for _, m := range s.unreleased {
+		if err := f.writeOnce(m.Hash().String()+stagedSuffix, func() []byte { return nil }); err != nil {
+			return err
+		}
+	}
 	// A restart needs no spare file, so a failure to write one is ignored. The next save tries again.
 	for _, r := range s.withProofs() {
 		_ = f.saveSpare(r, s.catalog.Root)
@@ -221,13 +227,13 @@ func (f *folder) write(name string, data []byte) error {
 	return nil
 }
 
-// prune removes the retirement records of manifests that are listed again, and any temporary files
+// prune removes the retirement records and staged marks of manifests that are now listed, and any temporary files
 // that a crash left behind. It removes no manifest, since one that s lacks may only have been
 // unreadable. It ignores errors, because a file that stays only wastes space.
 func (f *folder) prune(s *state) {
 	for _, file := range f.list() {
 		h, suffix := parseName(file.Name())
-		listedAgain := suffix == retiredSuffix && lists(s.catalog, h)
+		listedAgain := (suffix == retiredSuffix || suffix == stagedSuffix) && lists(s.catalog, h)
 		if listedAgain || strings.HasSuffix(file.Name(), durable.TempSuffix) {
 			f.remove(file.Name())
 		}

@@ -17,7 +17,7 @@ func (l *Store) MarkRemoved(m *manifest.Manifest) error {
 
 // MarkInUse undoes MarkRemoved for every version of a model, since the operator may list any of them again.
 func (l *Store) MarkInUse(m *manifest.Manifest) {
-	for _, version := range l.Versions(m.Name()) {
+	for _, version := range append(l.Versions(m.Name()), m) {
 		// The error is ignored. There is usually no such file, and a disk that cannot delete it cannot delete weights either.
 		_ = os.Remove(filepath.Join(l.folder.dir, removedFile(version.Hash())))
 	}

@@ -63,8 +63,12 @@ type state struct {
 	// models holds the listed manifests that this node has, in the catalogue's order.
 	models []*manifest.Manifest
 	// retired holds the manifests that the catalogue no longer lists, most recently listed first.
-	retired  []Retired
-	replaced chan struct{}
+	retired []Retired
+	// staged holds the entries that a Store from OpenReleased leaves out of catalog. unreleased holds the manifests
+	// that it was given for such entries, and that no catalogue has offered since. Some may have been cancelled.
+	staged     []catalog.Model
+	unreleased []*manifest.Manifest
+	replaced   chan struct{}
 }
 
 // Open loads the Store in dir, creating it if need be. It ignores files that are damaged or belong
@@ -116,14 +120,8 @@ func (l *Store) Offer(envelope []byte, manifests ...*manifest.Manifest) (changed
 	}
 	l.setRivals(l.rivalsBeside(c))
 	defer l.markTheft(c.Charter, nil)
-	var added []*manifest.Manifest
-	for _, m := range manifests {
-		known := slices.ContainsFunc(old.all(), func(had *manifest.Manifest) bool { return had.Hash() == m.Hash() })
-		if lists(c, m.Hash()) && !known {
-			added = append(added, m)
-		}
-	}
-	next := old.next(c, slices.Clone(envelope), added...)
+	next := old.next(c, slices.Clone(envelope), slices.Concat(manifests, old.unreleased)...)
+	next.staged = l.folder.stagedIn(envelope, c.Root)
 	l.folder.recover(next)
 	for _, m := range old.models {
 		if !lists(c, m.Hash()) { // From now on nobody will serve this manifest, so both of its files must be sound.
@@ -139,7 +137,7 @@ func (l *Store) Add(raw []byte) (*manifest.Manifest, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old := l.current.Load()
-	if !lists(old.catalog, hash) {
+	if !lists(old.fullCatalog(), hash) {
 		return nil, ErrUnlisted
 	}
 	if m, ok := l.Model(hash.ModelID()); ok {
@@ -149,7 +147,11 @@ func (l *Store) Add(raw []byte) (*manifest.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	return m, l.replace(old.next(old.catalog, old.envelope, m))
+	next := old.next(old.catalog, old.envelope, m)
+	if old.isStaged(hash) {
+		next.unreleased = append(next.unreleased, m)
+	}
+	return m, l.replace(next)
 }
 
 // RewriteIfDamaged writes the catalogue and the manifest m to disk again if their files are damaged
@@ -174,14 +176,17 @@ func (l *Store) RewriteAllDamaged() error {
 	return l.folder.save(s)
 }
 
-// next returns the state that follows s when c is the catalogue, with the added manifests included.
-// Every manifest that c does not list becomes retired.
+// next returns the state that follows s when c is the catalogue, with those of the added manifests that c lists.
+// Every other manifest that was listed becomes retired.
 func (s *state) next(c catalog.Catalog, envelope []byte, added ...*manifest.Manifest) *state {
 	all := s.withProofs()
 	for _, m := range added {
-		all = append(all, Retired{Manifest: m})
+		if lists(c, m.Hash()) && !slices.ContainsFunc(all, func(r Retired) bool { return r.Hash() == m.Hash() }) {
+			all = append(all, Retired{Manifest: m})
+		}
 	}
-	next := &state{catalog: c, envelope: envelope, retired: all}
+	next := &state{catalog: c, envelope: envelope, retired: all, staged: s.staged}
+	next.unreleased = slices.DeleteFunc(slices.Clone(s.unreleased), func(m *manifest.Manifest) bool { return lists(c, m.Hash()) })
 	for _, entry := range c.All() {
 		if i := slices.IndexFunc(next.retired, func(r Retired) bool { return r.Hash() == entry.Manifest }); i >= 0 {
 			next.models = append(next.models, next.retired[i].Manifest)
@@ -213,7 +218,7 @@ func (l *Store) Changed() <-chan struct{} { return l.current.Load().replaced }
 // Watch yields the catalogue at once, and again whenever Changed would fire, until ctx ends.
 func (l *Store) Watch(ctx context.Context) iter.Seq[catalog.Catalog] {
 	return func(yield func(catalog.Catalog) bool) {
-		for s := l.current.Load(); yield(s.catalog); s = l.current.Load() {
+		for s := l.current.Load(); yield(s.fullCatalog()); s = l.current.Load() {
 			select {
 			case <-s.replaced:
 			case <-ctx.Done():
@@ -225,7 +230,7 @@ func (l *Store) Watch(ctx context.Context) iter.Seq[catalog.Catalog] {
 
 // Catalog returns the newest catalogue seen, whose Version is zero if there has
 // been none. The caller must not change its lists.
-func (l *Store) Catalog() catalog.Catalog { return l.current.Load().catalog }
+func (l *Store) Catalog() catalog.Catalog { return l.current.Load().fullCatalog() }
 
 // CatalogAsOpened returns the catalogue that was on the disk before any other was offered.
 func (l *Store) CatalogAsOpened() catalog.Catalog { return l.opened }
@@ -306,7 +311,7 @@ func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
 
 // Models returns the manifests that the catalogue lists, as released or as staged, and this node has. The caller must not
 // change the list.
-func (l *Store) Models() []*manifest.Manifest { return l.current.Load().models }
+func (l *Store) Models() []*manifest.Manifest { return l.current.Load().listed() }
 
 // Missing returns the catalogue's models whose manifests this node has not fetched yet.
 func (l *Store) Missing() (missing []catalog.Model) {
@@ -327,6 +332,11 @@ func (l *Store) Model(id manifest.ModelID) (*manifest.Manifest, bool) {
 func (s *state) model(id manifest.ModelID) (*manifest.Manifest, bool) {
 	for _, m := range s.models {
 		if m.ID() == id {
+			return m, true
+		}
+	}
+	for _, m := range s.unreleased {
+		if m.ID() == id && s.isStaged(m.Hash()) {
 			return m, true
 		}
 	}

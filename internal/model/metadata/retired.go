@@ -92,14 +92,25 @@ func (l *Store) Retired() []Retired { return l.current.Load().retired }
 // Versions returns all of this node's manifests for the model with a given name: first the one that
 // is listed, and then the retired ones, newest first.
 func (l *Store) Versions(name string) []*manifest.Manifest {
-	return slices.DeleteFunc(l.All(), func(m *manifest.Manifest) bool { return m.Name() != name })
+	return slices.DeleteFunc(l.current.Load().versions(), func(m *manifest.Manifest) bool { return m.Name() != name })
 }
 
-// All returns all of this node's manifests: first the listed ones, and then the retired ones,
-// newest first.
+// All returns all of this node's manifests: first those that Models returns, then the retired ones,
+// newest first, and then the cancelled ones of a Store from OpenReleased.
 func (l *Store) All() []*manifest.Manifest { return l.current.Load().all() }
 
 func (s *state) all() []*manifest.Manifest {
+	all := slices.Clone(s.listed())
+	for _, m := range slices.Concat(s.versions()[len(s.models):], s.unreleased) {
+		if !slices.ContainsFunc(all, func(had *manifest.Manifest) bool { return had.Hash() == m.Hash() }) {
+			all = append(all, m)
+		}
+	}
+	return all
+}
+
+// versions returns the listed and the retired manifests, without the unreleased ones.
+func (s *state) versions() []*manifest.Manifest {
 	all := slices.Clone(s.models)
 	for _, r := range s.retired {
 		all = append(all, r.Manifest)
@@ -108,7 +119,7 @@ func (s *state) all() []*manifest.Manifest {
 }
 
 func (s *state) has(h manifest.Hash) bool {
-	return slices.ContainsFunc(s.all(), func(m *manifest.Manifest) bool { return m.Hash() == h })
+	return slices.ContainsFunc(s.versions(), func(m *manifest.Manifest) bool { return m.Hash() == h })
 }
 
 // withProofs returns every manifest in s, each with a catalogue that lists it. The listed ones come

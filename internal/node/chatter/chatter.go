@@ -49,6 +49,8 @@ type Config struct {
 	Private bool
 	// EndedPrivacy identifies the latest period of privacy that has ended. It is empty if there has been none.
 	EndedPrivacy string
+	// Preload names the models whose staged versions are fetched in the background.
+	Preload []string
 	// BeforeChat is called as each chat begins.
 	BeforeChat func()
 	// OwnedByService means that the folder belongs to a user who exists only to run Kestrel.

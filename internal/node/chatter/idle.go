@@ -69,6 +69,8 @@ type idler struct {
 
 	mu    sync.Mutex
 	goals idleGoals
+	// preloading has the version that is being preloaded for each name in Config.Preload.
+	preloading map[string]manifest.ModelID
 	// turns counts the replies that are being written.
 	turns int
 	// active is false until a model is chosen or ResumeIdle is called, so that a short command starts no workers.
@@ -81,6 +83,7 @@ type idler struct {
 
 func newIdler(c *Chatter) *idler {
 	i := &idler{chatter: c, goals: readIdleGoals(c.cfg.SwarmDir), stop: func() {}, changed: make(chan struct{}, 1)}
+	i.preloading = make(map[string]manifest.ModelID)
 	i.saved = i.snapshot()
 	return i
 }
@@ -124,15 +127,21 @@ func (c *Chatter) LimitIdleFetching(haltReason string, noFill bool) {
 // FetchWhenIdle sets how much of a model to fetch in the background, and returns at once. GoalLikely does not cancel
 // an earlier GoalWhole. The fetching has a lower priority than every chat in the swarm, and evicts nothing.
 func (c *Chatter) FetchWhenIdle(ctx context.Context, model string, goal inventory.Goal) (inventory.Model, error) {
-	m, err := c.resolver.choose(ctx, model)
-	if known := c.resolver.versions(model); err != nil && goal == inventory.GoalNone && len(known) > 0 {
+	find := func(ctx context.Context, model string) (*manifest.Manifest, error) {
+		return c.resolver.choose(ctx, model)
+	}
+	if goal != inventory.GoalLikely {
+		find = c.resolver.orStaged(find)
+	}
+	m, err := find(ctx, model)
+	if known := c.resolver.stored(model); err != nil && goal == inventory.GoalNone && len(known) > 0 {
 		m = known[0] // A download can be cancelled although no chat could use the model.
 	} else if err != nil {
 		return inventory.Model{}, err
 	}
 	switch goal {
 	case inventory.GoalNone:
-		c.idle.forget(c.resolver.versions(model)...)
+		c.idle.forget(c.resolver.stored(model)...)
 		if err := c.idle.save(); err != nil {
 			return inventory.Model{}, fmt.Errorf("the download has stopped, but will resume after a restart, because that cannot be saved: %w", err)
 		}
@@ -172,8 +181,11 @@ func (i *idler) addWhole(m *manifest.Manifest) error {
 		return err
 	}
 	i.change(func(i *idler) {
-		for _, version := range c.cfg.Metadata.Versions(m.Name()) {
-			delete(i.goals.Whole, version.ID())
+		// The released version and the staged one may be fetched side by side.
+		for _, version := range c.resolver.stored(m.Name()) {
+			if !c.cfg.Inventory.Obtainable(version) || !c.cfg.Inventory.Obtainable(m) {
+				delete(i.goals.Whole, version.ID())
+			}
 		}
 		i.goals.Whole[m.ID()] = true
 	})
@@ -193,7 +205,7 @@ func (f *fetcher) canFinish(m *manifest.Manifest, promisedBytes int64) error {
 		return nil
 	case f.cfg.Metadata.Reinstated(m.Hash()):
 		return fmt.Errorf("no reachable holder of the rest of %s: %s", inventory.FullName(m), lacksCatalog)
-	case !f.cfg.Inventory.Listed(m):
+	case !f.cfg.Inventory.Obtainable(m):
 		return fmt.Errorf("no reachable holder of the rest of %s, which the operator has %s", inventory.FullName(m), f.cfg.Inventory.Fate(m))
 	case !f.cfg.Store.Room.Fits(need):
 		return fmt.Errorf("the rest of %s takes %s, but the disk or the --cache limit has no room for that; delete another model's weights with `kestrel rm`",
@@ -249,6 +261,7 @@ func (i *idler) forgetAfter(f func() error, models []*manifest.Manifest) error {
 	i.edit(func(i *idler) {
 		for _, m := range models {
 			delete(i.goals.Whole, m.ID())
+			maps.DeleteFunc(i.preloading, func(_ string, id manifest.ModelID) bool { return id == m.ID() })
 			if i.goals.Likely == m.ID() {
 				i.goals.Likely = 0
 			}
@@ -292,6 +305,9 @@ func (i *idler) startWorkers() {
 	}
 	for id := range i.goals.Whole {
 		workers.Go(func() { i.fetchWhole(ctx, id) })
+	}
+	for _, name := range i.chatter.cfg.Preload {
+		workers.Go(func() { i.preload(ctx, name) })
 	}
 }
 
@@ -359,13 +375,18 @@ func (c *Chatter) IdleGoal(m *manifest.Manifest) (goal inventory.Goal, halted st
 	fetchingLikely := i.goals.Likely == id && i.active && halted == ""
 	switch {
 	case missingBytes == 0:
-	case i.goals.Whole[id] && !c.cfg.Inventory.Listed(m):
+	case i.goals.Whole[id] && !c.cfg.Inventory.Obtainable(m):
 		return inventory.GoalWhole, c.retiredReason(m)
 	case i.goals.Whole[id] && !i.active:
 		return inventory.GoalWhole, cmp.Or(halted, notRunning)
 	case i.goals.Whole[id] && !c.cfg.Store.Room.Fits(missingBytes):
 		return inventory.GoalWhole, cmp.Or(halted, noRoom)
 	case i.goals.Whole[id]:
+		return inventory.GoalWhole, halted
+	case i.preloading[m.Name()] == id && c.cfg.Inventory.Obtainable(m):
+		if !c.cfg.Store.Room.Fits(missingBytes) {
+			halted = cmp.Or(halted, noRoom)
+		}
 		return inventory.GoalWhole, halted
 	case fetchingLikely:
 		if c.filler.Filling() {

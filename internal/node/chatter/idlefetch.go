@@ -80,7 +80,7 @@ func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
 		changed := c.cfg.Metadata.Changed()
 		catalog := c.cfg.Metadata.Catalog()
 		entry, listed := catalog.Model(id)
-		if listed && c.finishWhole(ctx, entry.Name, id) {
+		if listed && c.finishWhole(ctx, catalog.ManifestKey(entry), id) {
 			c.cfg.Log.Info("the whole model is on this machine", "model", entry.Name)
 			break
 		}
@@ -146,8 +146,8 @@ func (c *Chatter) retiredReason(m *manifest.Manifest) string {
 }
 
 // finishWhole tries once to fetch the rest of a model, and reports whether all of it has then been verified on the disk.
-func (c *Chatter) finishWhole(ctx context.Context, name string, id manifest.ModelID) bool {
-	m, err := c.resolver.listedManifest(ctx, name)
+func (c *Chatter) finishWhole(ctx context.Context, key string, id manifest.ModelID) bool {
+	m, err := c.resolver.listedManifest(ctx, key)
 	if err != nil || m.ID() != id {
 		return false
 	}
@@ -185,7 +185,7 @@ func (f *fetcher) fetchIdly(ctx context.Context, m *manifest.Manifest, indexes [
 	indexes = f.disk.missing(m, indexes)
 	for batch := range slices.Chunk(indexes, pullBatchSlices) {
 		group.Go(func() error {
-			if ctx.Err() != nil || !f.cfg.Inventory.Listed(m) || !f.cfg.Store.Room.Fits(bytesOf(m, f.disk.missing(m, indexes))) {
+			if ctx.Err() != nil || !f.cfg.Inventory.Obtainable(m) || !f.cfg.Store.Room.Fits(bytesOf(m, f.disk.missing(m, indexes))) {
 				return nil
 			}
 			return f.Fetch(ctx, wire.ClassExtra, m.RefsOf(batch)...)

@@ -14,12 +14,12 @@ import (
 const pullPasses = 4
 
 // Pull downloads a model before any chat needs it. If all is false, it downloads only the dense weights and the
-// experts that most chats use, and otherwise the version is kept.
+// experts that most chats use, and otherwise the version is kept. The model may be staged.
 // It reads the slices that are here already, and fetches the damaged ones again.
 func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.Model, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
-	m, err := c.resolver.currentManifest(ctx, model)
+	m, err := c.resolver.orStaged(c.resolver.currentManifest)(ctx, model)
 	if err != nil {
 		return inventory.Model{}, err
 	}

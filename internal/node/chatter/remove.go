@@ -21,7 +21,7 @@ import (
 // slices that another model or version on this machine has too, even one of another swarm, and those that the
 // listed version shares with a replaced one.
 func (c *Chatter) Remove(ctx context.Context, model string) (freedBytes int64, err error) {
-	if len(c.resolver.versions(model)) == 0 {
+	if len(c.resolver.stored(model)) == 0 {
 		if _, err := c.resolver.choose(ctx, model); err != nil {
 			return 0, err
 		}
@@ -29,7 +29,7 @@ func (c *Chatter) Remove(ctx context.Context, model string) (freedBytes int64, e
 	if namesVersion(model) {
 		c.cfg.Inventory.Freshen(ctx) // The version may have been replaced since this machine last heard.
 	}
-	removed := c.resolver.versions(model)
+	removed := c.resolver.stored(model)
 	others, err := c.otherModels(c.cfg.Metadata.All(), removed)
 	if err != nil {
 		return 0, err
@@ -224,23 +224,22 @@ func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, 
 	// Another swarm may have the very same version.
 	givenUp := slices.DeleteFunc(slices.Clone(removed), func(m *manifest.Manifest) bool { return slices.ContainsFunc(kept, isVersion(m)) })
 	chatErr := c.models.whileUnloaded(func() {
-		err = c.idle.forgetAfter(func() (err error) {
-			freedBytes, err = c.cfg.Store.Cache.Remove(doomed, givenUp...)
-			if err == nil {
-				freedBytes += c.dropDoubles(removed, kept, givenUp)
+		_ = c.idle.forgetAfter(func() error { // The marks must be there before a preload can start again.
+			if freedBytes, err = c.cfg.Store.Cache.Remove(doomed, givenUp...); err != nil {
+				return err
 			}
-			return err
+			freedBytes += c.dropDoubles(removed, kept, givenUp)
+			for _, m := range removed {
+				if slices.Contains(givenUp, m) {
+					c.owned.remove(m)
+					err = c.disk.stopKeeping(m)
+				}
+				if err = errors.Join(err, c.cfg.Metadata.MarkRemoved(m), llama.RemoveSavedContexts(c.contextsDir(), m)); err != nil {
+					break
+				}
+			}
+			return nil
 		}, removed)
-		for _, m := range removed {
-			if err != nil {
-				break
-			}
-			if slices.Contains(givenUp, m) {
-				c.owned.remove(m)
-				err = c.disk.stopKeeping(m)
-			}
-			err = errors.Join(err, c.cfg.Metadata.MarkRemoved(m), llama.RemoveSavedContexts(c.contextsDir(), m))
-		}
 	})
 	switch {
 	case errors.Is(err, store.ErrInUse):

@@ -177,14 +177,19 @@ func (r resolver) choose(ctx context.Context, model string, tried ...*manifest.M
 
 // namedVersion returns the version that NAME@VERSION names, and fetches its manifest if the catalogue lists it.
 func (r resolver) namedVersion(ctx context.Context, ref string) (*manifest.Manifest, error) {
-	if len(r.versions(ref)) == 0 {
+	if len(r.stored(ref)) == 0 {
 		name, version, _ := strings.Cut(ref, "@")
 		if _, err := r.fetchIfListed(ctx, name, version); err != nil {
 			return nil, err
 		}
+	} else if len(r.versions(ref)) == 0 {
+		r.cfg.Inventory.Freshen(ctx) // The version may have been released by now.
 	}
 	if versions := r.versions(ref); len(versions) > 0 {
 		return versions[0], nil
+	}
+	if len(r.stored(ref)) > 0 {
+		return nil, r.explainUnreleased(ref, fmt.Errorf("%w %q", trackerclient.ErrUnknownModel, ref))
 	}
 	return nil, fmt.Errorf("%w %q: this machine has no such version; `kestrel list` shows those that it has", trackerclient.ErrUnknownModel, ref)
 }
@@ -242,13 +247,14 @@ func (r resolver) currentManifest(ctx context.Context, model string) (*manifest.
 }
 
 // listedManifest returns the manifest of the version that the catalogue lists, and fetches it from the swarm if it is
-// not here.
+// not here. The argument is a name, or the result of catalog.Catalog.ManifestKey.
 func (r resolver) listedManifest(ctx context.Context, model string) (*manifest.Manifest, error) {
-	_, here := r.cfg.Metadata.Named(model)
+	_, here := r.cfg.Metadata.WithKey(model)
 	if paused := r.cfg.Paused(); paused != nil && !here {
 		return nil, fmt.Errorf("no reachable holder of model %.100q, which is not on this machine: %w", model, paused)
 	}
-	return r.cfg.Trackers.Model(ctx, model)
+	m, err := r.cfg.Trackers.Model(ctx, model)
+	return m, r.explainUnreleased(model, err)
 }
 
 // copySiblingManifest copies the manifests of every version of a model from the same owner's donor, so that the owner

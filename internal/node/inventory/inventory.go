@@ -44,7 +44,7 @@ type Inventory struct {
 // New returns an Inventory.
 func New(cfg Config) *Inventory { return &Inventory{cfg: cfg} }
 
-// List returns the catalogue's models, followed by the retired versions that have slices on the disk. It calls
+// List returns the catalogue's models, followed by the retired and the preloaded versions that have slices on the disk. It calls
 // describe for each one whose manifest is here. If no tracker answers, it uses the last catalogue that it received.
 func (inv *Inventory) List(ctx context.Context, describe func(*manifest.Manifest) Model) ([]Model, error) {
 	timeout := time.After(catalogTimeout)
@@ -79,7 +79,21 @@ func (inv *Inventory) List(ctx context.Context, describe func(*manifest.Manifest
 			models = append(models, model)
 		}
 	}
+	for _, m := range inv.Unreleased() {
+		if model := describe(m); (model.LocalSlices > 0 || model.IdleGoal != GoalNone) && !inv.cfg.Metadata.Removed(m) {
+			models = append(models, model)
+		}
+	}
 	return models, nil
+}
+
+// Unreleased returns the versions that a chatter knows only as staged or cancelled, and so cannot run.
+func (inv *Inventory) Unreleased() []*manifest.Manifest {
+	return slices.DeleteFunc(inv.cfg.Metadata.All(), inv.wasReleased)
+}
+
+func (inv *Inventory) wasReleased(m *manifest.Manifest) bool {
+	return slices.ContainsFunc(inv.cfg.Metadata.Versions(m.Name()), func(version *manifest.Manifest) bool { return version.Hash() == m.Hash() })
 }
 
 // WithdrawnHere returns the names of the models that the catalogue no longer lists, and that have slices on the disk. It leaves
@@ -125,15 +139,26 @@ func (inv *Inventory) Freshen(ctx context.Context) {
 	}
 }
 
-// Listed reports whether the catalogue lists this version of a model.
+// Listed reports whether the catalogue offers this version of a model.
 func (inv *Inventory) Listed(m *manifest.Manifest) bool {
+	return inv.cfg.Metadata.Catalog().IsReleased(m.ID())
+}
+
+// Obtainable reports whether the catalogue lists this version of a model, as released or as staged.
+func (inv *Inventory) Obtainable(m *manifest.Manifest) bool {
 	_, ok := inv.cfg.Metadata.Catalog().Model(m.ID())
 	return ok
 }
 
-// Fate says what the operator has done with a version that is no longer listed: it returns Replaced, Withdrawn or
-// Disowned. It returns "" if only a thief's catalogue has left the version out.
+// Fate says what the operator has done with a version that is no longer listed: it returns a value for Model.Retired.
+// It returns "" if only a thief's catalogue has left the version out.
 func (inv *Inventory) Fate(m *manifest.Manifest) string {
+	if !inv.wasReleased(m) {
+		if inv.Obtainable(m) {
+			return Staged
+		}
+		return Cancelled
+	}
 	if inv.cfg.Metadata.Disowned(m.Hash()) {
 		return Disowned
 	}

@@ -19,12 +19,20 @@ const (
 	Disowned = "disowned"
 )
 
+// These constants say why a version that a chatter has preloaded cannot answer.
+const (
+	// Staged means that the operator has yet to release the version. NAME@staged stands for it.
+	Staged = "staged"
+	// Cancelled means that the operator has withdrawn the version, or staged another, before its release.
+	Cancelled = "cancelled"
+)
+
 // Model describes a published model, and how much of it is on this machine.
 type Model struct {
 	catalog.Model
 	// Version is the start of the hash of the model's manifest.
 	Version string `json:"version"`
-	// Retired is Replaced, Withdrawn or Disowned, or is empty if the catalogue lists this version.
+	// Retired is Replaced, Withdrawn, Disowned, Staged or Cancelled, or is empty if the catalogue offers this version.
 	Retired string `json:"retired,omitzero"`
 	// Layers and Experts are zero until the model's manifest has been fetched.
 	Layers  int `json:"layers,omitzero"`
@@ -58,6 +66,9 @@ type Running struct {
 	ContextTokens int    `json:"context_tokens,omitzero"`
 	MemoryBytes   int64  `json:"memory_bytes"`
 }
+
+// Unreleased reports whether this version has been preloaded, and cannot answer.
+func (m Model) Unreleased() bool { return m.Retired == Staged || m.Retired == Cancelled }
 
 // Ref returns the name that a user types to get exactly this version of the model.
 func (m Model) Ref() string {

@@ -25,12 +25,13 @@ const (
 	manifestRetry   = 250 * time.Millisecond
 )
 
-// Model returns the manifest of a model. It asks the trackers only if the node does not have the manifest already.
+// Model returns the manifest of a model, given its name or catalog.Catalog.ManifestKey. It asks the trackers only if the node does
+// not have the manifest already.
 func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, error) {
 	if len(name) > wire.MaxNameBytes {
 		return nil, fmt.Errorf("%w %.40q", ErrUnknownModel, name)
 	}
-	if m, ok := c.metadata.Named(name); ok {
+	if m, ok := c.metadata.WithKey(name); ok {
 		return m, nil
 	}
 	ctx, cancel := c.withPatience(ctx, name)
@@ -43,7 +44,7 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 		asked := time.Now()
 		// Each tracker is asked for the manifest twice in a row, because the first query makes it check with the seed.
 		unsure, err := c.fetchManifest(ctx, name, turn/2)
-		if m, ok := c.metadata.Named(name); ok {
+		if m, ok := c.metadata.WithKey(name); ok {
 			return m, nil
 		}
 		if ctx.Err() == nil {
@@ -57,7 +58,7 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 
 		// A model counts as unknown only if there is a catalogue, and the tracker has heard from the seed that it is the newest.
 		catalog := c.metadata.Catalog()
-		_, listed := catalog.Named(name)
+		_, listed := catalog.WithManifestKey(name)
 		unlisted := trouble == nil && catalog.Version > 0 && !listed
 		if unlisted && err == nil && !unsure {
 			if firstNo.IsZero() {
@@ -73,7 +74,7 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 		case <-changed:
 		case <-time.After(manifestRetry):
 		}
-		if m, ok := c.metadata.Named(name); ok {
+		if m, ok := c.metadata.WithKey(name); ok {
 			return m, nil
 		}
 	}

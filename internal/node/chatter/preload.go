@@ -1,0 +1,108 @@
+package chatter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+)
+
+// A chatter may fetch and serve a model that the operator has only staged. No chat can get such a version, because chats choose
+// among metadata.Store.Versions, which has it only from its release. See journal/preloading.md.
+
+// A finder returns the version of a model that a user means by NAME or NAME@VERSION.
+type finder func(ctx context.Context, model string) (*manifest.Manifest, error)
+
+// orStaged returns a finder for downloads. It gives the staged version for NAME@staged, for its NAME@VERSION, and for a NAME
+// that has no released version. It leaves the rest to find.
+func (r resolver) orStaged(find finder) finder {
+	return func(ctx context.Context, model string) (*manifest.Manifest, error) {
+		name, version, _ := strings.Cut(model, "@")
+		for {
+			changed := r.cfg.Metadata.Changed()
+			r.cfg.Inventory.Freshen(ctx)
+			catalog := r.cfg.Metadata.Catalog()
+			entry, staged := catalog.StagedNamed(name)
+			_, released := catalog.Named(name)
+			meansStaged := version == inventory.Staged || inventory.IsVersion(entry.Manifest, version) || (model == name && !released)
+			if staged && meansStaged {
+				return r.listedManifest(ctx, catalog.ManifestKey(entry))
+			}
+			m, err := find(ctx, model)
+			select {
+			case <-changed: // The first catalogue may have come only now.
+				if errors.Is(err, trackerclient.ErrUnknownModel) {
+					continue
+				}
+			default:
+			}
+			return m, err
+		}
+	}
+}
+
+// stored is like versions, but also returns the versions that have not been released.
+func (r resolver) stored(model string) []*manifest.Manifest {
+	name, version, namesOne := strings.Cut(model, "@")
+	return append(r.versions(model), slices.DeleteFunc(r.cfg.Inventory.Unreleased(), func(m *manifest.Manifest) bool {
+		matches := !namesOne || inventory.IsVersion(m.Hash(), version) || version == r.cfg.Inventory.Fate(m)
+		return m.Name() != name || !matches
+	})...)
+}
+
+// explainUnreleased adds to the error for an unknown model that this machine has preloaded it, if that is so.
+func (r resolver) explainUnreleased(model string, err error) error {
+	if !errors.Is(err, trackerclient.ErrUnknownModel) || len(r.versions(model)) > 0 {
+		return err
+	}
+	if stored := r.stored(model); len(stored) > 0 {
+		return fmt.Errorf("%w: the operator has %s it, and a model answers only after its release", err, r.cfg.Inventory.Fate(stored[0]))
+	}
+	return err
+}
+
+// preload fetches each version that the operator stages under a name, until ctx ends. It goes on with one that is released meanwhile.
+// Unlike fetchWhole it keeps nothing, and it leaves alone a version that the user has removed.
+func (i *idler) preload(ctx context.Context, name string) {
+	c := i.chatter
+	for ctx.Err() == nil {
+		changed := c.cfg.Metadata.Changed()
+		catalog := c.cfg.Metadata.Catalog()
+		i.mu.Lock()
+		if entry, staged := catalog.StagedNamed(name); staged {
+			i.preloading[name] = entry.ID()
+		}
+		id := i.preloading[name]
+		i.mu.Unlock()
+		var retry <-chan time.Time
+		if entry, listed := catalog.Model(id); listed && !i.tryPreload(ctx, catalog.ManifestKey(entry)) {
+			retry = time.After(idleRetry)
+		} else {
+			i.edit(func(i *idler) { delete(i.preloading, name) })
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-retry:
+		}
+	}
+}
+
+// tryPreload tries once to fetch the rest of a version, and reports whether nothing is left to do.
+func (i *idler) tryPreload(ctx context.Context, key string) (done bool) {
+	c := i.chatter
+	m, err := c.resolver.listedManifest(ctx, key)
+	if err != nil || c.cfg.Metadata.Removed(m) {
+		return err == nil
+	}
+	if len(c.disk.missing(m, allSlices(m))) > 0 {
+		c.fetcher.fetchIdly(ctx, m, c.fetcher.byPopularity(ctx, m))
+	}
+	return len(c.disk.missing(m, allSlices(m))) == 0
+}
