@@ -44,7 +44,7 @@ func (m *machine) terminalWith(line string, args ...string) terminal {
 		exec.Command("tmux", "-S", tty.socket, "kill-server").Run()
 		os.RemoveAll(dir)
 	})
-	script := `trap : INT; ` + line + `; echo "exited with $?"; read -r _`
+	script := `trap : INT; export KESTREL_KEEP_SHARING=${KESTREL_KEEP_SHARING-0}; ` + line + `; echo "exited with $?"; read -r _`
 	tty.tmux(append([]string{"new-session", "-d", "-x", "120", "-y", "40", "sh", "-c", script, "sh", kestrel}, args...)...)
 	return tty
 }

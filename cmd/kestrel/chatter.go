@@ -32,9 +32,20 @@ func withChatter(ctx context.Context, env *environment, use func(control.Chatter
 	return useChatter(ctx, env, false, use)
 }
 
+// lookAtChatter is like withChatter, for a command that only asks questions. It need not end the uploads that go on after a chat.
+func lookAtChatter(ctx context.Context, env *environment, use func(control.Chatter) error) error {
+	if running, _, found := volunteer.FindLingering(ctx, env.dir); found && checkRunning(ctx, env, running) == nil {
+		return use(running)
+	}
+	return withChatter(ctx, env, use)
+}
+
 // useChatter is like withChatter. If shareable is true, other commands may use the chatter that this one starts.
 // That suits a command that stays open, such as a conversation.
 func useChatter(ctx context.Context, env *environment, shareable bool, use func(control.Chatter) error) (err error) {
+	if _, err := volunteer.EndLingering(ctx, env.dir); err != nil {
+		return err
+	}
 	if running, ok := control.Find(ctx, string(env.dir)); ok {
 		if err := checkRunning(ctx, env, running); err != nil {
 			return err
@@ -169,7 +180,7 @@ func completeModel(env *environment) cobra.CompletionFunc {
 		}
 		if env.configure(cmd) == nil {
 			// If the models cannot be listed, shell completion offers no names.
-			_ = withChatter(cmd.Context(), env, func(c control.Chatter) error {
+			_ = lookAtChatter(cmd.Context(), env, func(c control.Chatter) error {
 				models, err := c.List(cmd.Context())
 				for _, model := range models {
 					names = append(names, model.Ref())

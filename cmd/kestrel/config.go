@@ -17,6 +17,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
@@ -70,6 +71,7 @@ func blankSettings() (*pflag.FlagSet, *environment) {
 	env := new(environment)
 	cmd := new(cobra.Command)
 	declareDonorFlags(env, cmd)
+	declareKeepSharing(env, cmd)
 	return cmd.Flags(), env
 }
 
@@ -111,6 +113,11 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 		return err
 	}
 
+	if !slices.Contains(volunteer.LiveSettings(), name) || name == "monthly-cap" {
+		if _, err := volunteer.EndLingering(ctx, env.dir); err != nil {
+			return err
+		}
+	}
 	// The running process is told before the file is saved, so that it can be paused even when the file cannot be written.
 	running, unheard := env.reachRunning(ctx)
 	if force && running == nil {
@@ -142,7 +149,7 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	switch {
 	case setsDisk && command == "serve":
 		env.note("This data folder is used by `kestrel serve`, which donates nothing. To donate, run `kestrel donate`, or `kestrel service install` again.")
-	case !applied && name != "disk":
+	case !applied && name != "disk" && name != keepSharingSetting:
 		env.note("The kestrel that is running on this data folder keeps its old %s until it is restarted.", name)
 	}
 	applied, unheardByHost := changeHosting(ctx, env, name, value)

@@ -44,6 +44,8 @@ type nodeOptions struct {
 	preload   modelNames
 	patience  time.Duration
 	tokenTime time.Duration
+	// keepSharing is how long a chatter goes on uploading after kestrel run.
+	keepSharing time.Duration
 
 	engine engineFlags
 }
@@ -95,6 +97,9 @@ func (o *nodeOptions) caps() map[string]int64 {
 
 // check refuses the values that can be parsed, but that no node can use.
 func (o *nodeOptions) check() error {
+	if o.keepSharing < 0 {
+		return errors.New("--keep-sharing cannot be negative; 0 turns it off")
+	}
 	if o.patience < time.Second || o.maxConnections < 0 {
 		return errors.New("--patience must be at least 1s, and --max-connections cannot be negative")
 	}

@@ -84,6 +84,9 @@ func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model,
 	if err != nil {
 		return nil, "", err
 	}
+	if _, err := volunteer.EndLingering(ctx, env.dir); err != nil {
+		return nil, "", err
+	}
 	other, found := env.findRunning(ctx)
 	if !found {
 		other = nil

@@ -109,9 +109,10 @@ func runLeave(ctx context.Context, env *environment, o leaveOptions) error {
 // findDonor returns the donor that is running on the data folder, or nil. It returns an error if some other command is running
 // there, or if the donor could not hand its copies on.
 func findDonor(ctx context.Context, env *environment, force bool) (*control.Client, error) {
+	_, err := volunteer.EndLingering(ctx, env.dir)
 	running, found := env.findRunning(ctx)
 	if !found {
-		return nil, nil
+		return nil, err
 	}
 	status, err := running.Status(ctx)
 	hasCopies := status.DonatedBytes > 0 || len(env.dir.Lent()) > 0

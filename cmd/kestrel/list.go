@@ -24,7 +24,7 @@ The weights of the others make way when room is needed.`,
 		Example: "  kestrel list --json",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return withChatter(cmd.Context(), env, func(c control.Chatter) error {
+			return lookAtChatter(cmd.Context(), env, func(c control.Chatter) error {
 				models, err := c.List(cmd.Context())
 				if err != nil {
 					return err

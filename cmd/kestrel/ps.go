@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -18,7 +19,7 @@ import (
 func newPsCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "ps",
-		Short:   "List the models that are in memory",
+		Short:   "List the models that are in memory, and any uploading after a chat",
 		Example: "  kestrel ps",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -31,11 +32,19 @@ func newPsCommand(env *environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return env.report(map[string]any{"models": loaded}, func(w io.Writer) {
+			result := map[string]any{"models": loaded}
+			_, until, lingers := volunteer.FindLingering(cmd.Context(), env.dir)
+			if lingers {
+				result["sharing_until"] = until
+			}
+			return env.report(result, func(w io.Writer) {
 				fmt.Fprintln(w, "NAME\tRAM\tCONTEXT\tUNLOADS\tRUNS ON")
 				for _, m := range loaded {
 					r := m.Running
 					fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\n", m.Ref(), units.Bytes(r.MemoryBytes), r.ContextTokens, unloadWords(r), cmp.Or(r.Device, "-"))
+				}
+				if lingers {
+					fmt.Fprintf(w, "\nAfter your last chat, Kestrel goes on uploading for another %s. `kestrel stop` ends that.\n", time.Until(until).Round(time.Second))
 				}
 			})
 		},

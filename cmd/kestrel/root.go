@@ -75,6 +75,7 @@ saved for every later command (kestrel config max-upload 5Mbit).`,
 		lists(newBanCommand(env)), newSeedCommand(env), lists(newSeedsCommand(env)), newTrackerCommand(env), lists(newTrackersCommand(env)),
 		asks(newRotateKeyCommand(env)), asks(newCatchUpCommand(env)))
 	group("Try out and check:", newDemoCommand(env), newStatusCommand(env), newDoctorCommand(env), newGenerateCommand())
+	root.AddCommand(newLingerCommand(env))
 	return root
 }
 

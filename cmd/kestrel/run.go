@@ -45,6 +45,9 @@ if the swarm has only one model.
 A new conversation uses the newest version of the model. To use another, write MODEL@VERSION; kestrel list
 shows the versions.
 
+After its first chat at a terminal, run asks whether it may go on uploading in the background for a while, and
+saves the answer as the setting keep-sharing. It never does so in a script, in private, or with a monthly-cap.
+
 With --file, run uses a complete GGUF file on this machine instead of a swarm, and takes no MODEL. On one
 machine with the same settings, the reply is the same, byte for byte.`,
 		Example: `  kestrel run synth "Why do kestrels hover?"
@@ -101,9 +104,17 @@ machine with the same settings, the reply is the same, byte for byte.`,
 			if file != "" {
 				return runFile(cmd.Context(), env, &talk, file, prompt)
 			}
-			return useChatter(cmd.Context(), env, interactive, func(c control.Chatter) error {
-				return runModel(cmd.Context(), env, &talk, c, args[0], prompt)
+			var shares bool
+			err = useChatter(cmd.Context(), env, interactive, func(c control.Chatter) error {
+				err := runModel(cmd.Context(), env, &talk, c, args[0], prompt)
+				_, staysUp := c.(*control.Client)
+				shares = err == nil && !staysUp && agreesToShare(cmd.Context(), env)
+				return err
 			})
+			if err == nil && shares {
+				linger(cmd.Context(), env)
+			}
+			return err
 		},
 	}
 	flags := cmd.Flags()
@@ -115,6 +126,7 @@ machine with the same settings, the reply is the same, byte for byte.`,
 	flags.Float64Var(&talk.Request.Sampling.TopP.Value, "top-p", 0, "sample only from the likeliest tokens whose probabilities add up to this, from 0 to 1")
 	flags.Int64Var(&talk.Request.Sampling.Seed, "seed", 0, "the random seed for sampling")
 	env.node.declareChatter(cmd)
+	declareKeepSharing(env, cmd)
 	return cmd
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/autostart"
 	"github.com/kestrel-commons/kestrel/internal/cli/joined"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
@@ -122,6 +123,9 @@ func installService(env *environment, cmd *cobra.Command, asRoot bool) error {
 		invite, err = vetInvite(cmd.Context(), env)
 	}
 	if err != nil {
+		return err
+	}
+	if _, err := volunteer.EndLingering(cmd.Context(), env.dir); err != nil {
 		return err
 	}
 	earlier, hadService := installedService(env, "donate", "serve")

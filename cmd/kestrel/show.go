@@ -27,7 +27,7 @@ func newShowCommand(env *environment) *cobra.Command {
 		Args:              takes(1, 1),
 		ValidArgsFunction: completeModel(env),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return withChatter(cmd.Context(), env, func(c control.Chatter) error {
+			return lookAtChatter(cmd.Context(), env, func(c control.Chatter) error {
 				f, err := c.Forecast(cmd.Context(), args[0])
 				if err != nil {
 					return err

@@ -3,20 +3,30 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 )
 
 func newStopCommand(env *environment) *cobra.Command {
 	return &cobra.Command{
-		Use:   "stop MODEL",
-		Short: "Free the memory that a model takes",
+		Use:   "stop [MODEL]",
+		Short: "Free the memory that a model takes, or end the uploading after a chat",
 		Long: `Stop unloads a model from the kestrel that is running, as soon as its replies in progress have ended. Its
 weights stay on the disk, uploads go on, and the next chat loads it again. A model also unloads by itself
-after --keep-alive.`,
-		Example:           "  kestrel stop qwen3",
-		Args:              takes(1, 1),
+after --keep-alive.
+
+Without MODEL, stop ends the uploading that kestrel run has left in the background.`,
+		Example:           "  kestrel stop qwen3\n  kestrel stop",
+		Args:              takes(0, 1),
 		ValidArgsFunction: completeModel(env),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				found, err := volunteer.EndLingering(cmd.Context(), env.dir)
+				if !found {
+					env.note("Nothing is uploading after a chat. To unload a model, name it; to stop all traffic, run `kestrel pause`.")
+				}
+				return err
+			}
 			var loaded bool
 			err := withRunningChatter(cmd, env, func(c control.Chatter) error {
 				model, err := completeTag(cmd.Context(), c, args[0])

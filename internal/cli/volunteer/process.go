@@ -58,6 +58,8 @@ type Process struct {
 	enforcer *limits.Enforcer
 	lock     io.Closer
 	stop     context.CancelCauseFunc
+	// until is when the process ends by itself, or is zero.
+	until time.Time
 
 	// mu guards donor, chatter, cfg.Invite, and the values behind cfg.Flags and cfg.Limits.
 	mu sync.Mutex
@@ -67,8 +69,11 @@ type Process struct {
 	chatter *node.Chatter
 }
 
-// Open locks the data folder. The context that it returns also ends when another command asks this one to stop.
+// Open locks the data folder, which it takes over from a LingerCommand. The context that it returns also ends when another command asks this one to stop.
 func Open(ctx context.Context, cfg Config) (*Process, context.Context, error) {
+	if _, err := EndLingering(ctx, cfg.Dir); err != nil {
+		return nil, nil, err
+	}
 	lock, err := cfg.Dir.Lock()
 	if err != nil {
 		return nil, nil, err
@@ -79,7 +84,8 @@ func Open(ctx context.Context, cfg Config) (*Process, context.Context, error) {
 	enforcer := limits.Open(cfg.Dir.TrafficFile(), *cfg.Limits, cfg.Log, cfg.Dir.OtherTrafficFiles(cfg.Dir.TrafficFile())...)
 	ctx, stop := context.WithCancelCause(ctx)
 	go maxprocs.Adapt(ctx)
-	return &Process{cfg: cfg, enforcer: enforcer, lock: lock, stop: stop}, ctx, nil
+	until, _ := ctx.Deadline()
+	return &Process{cfg: cfg, enforcer: enforcer, lock: lock, stop: stop, until: until}, ctx, nil
 }
 
 // Close unlocks the data folder. The caller must have closed the nodes first.
@@ -165,7 +171,7 @@ func (p *Process) Traffic() limits.Status { return p.enforcer.Status() }
 func (p *Process) Status(context.Context) (control.Status, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	status := control.Status{Command: p.cfg.Command, Build: p.cfg.Build, Settings: settings.Given(p.cfg.Flags), Traffic: p.Traffic()}
+	status := control.Status{Command: p.cfg.Command, Build: p.cfg.Build, Settings: settings.Given(p.cfg.Flags), Traffic: p.Traffic(), Until: p.until}
 	if p.donor != nil {
 		status.DonatedBytes, _ = p.donor.Store().Room.Usage()
 		status.ShutOut = p.donor.ShutOut()
@@ -320,7 +326,7 @@ func (p *Process) Stop(context.Context) error {
 // StopOther asks another process that has the data folder to stop, and waits up to a minute for it to unlock the folder.
 func StopOther(ctx context.Context, dir datadir.Dir, other *control.Client) error {
 	_ = other.Stop(ctx) // The process may exit before it answers, so only the lock tells whether it has stopped.
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
 		lock, err := dir.Lock()
 		if err == nil {
 			return lock.Close()

@@ -54,6 +54,8 @@ type Status struct {
 	// Settings has each setting that was given a value, with the value as it was written.
 	Settings map[string]string `json:"settings"`
 	Traffic  limits.Status     `json:"traffic"`
+	// Until is when the process ends by itself. It is zero if it does not.
+	Until time.Time `json:"until,omitzero"`
 	// DonatedBytes is the size of the slices that a donor keeps.
 	DonatedBytes int64 `json:"donated_bytes"`
 	// ExcessBytes is how far the donor is over its disk cap, counting the slices of retired models too.
