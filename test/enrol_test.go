@@ -3,6 +3,10 @@
 package test
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -35,6 +39,36 @@ func TestOnlyEnrolledDonorsCount(t *testing.T) {
 	s.operator.run("enrol", "--remove", "alice")
 	s.await("the stranger counts again", func(status wire.Status) bool { return !status.Enrols && status.Donors == 1 })
 	s.operator.begin("enrol", "public").fail("cannot be enrolled")
+}
+
+func TestTheDonorsOfABatchCountAndAreRevokedOneByOne(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	var names strings.Builder
+	for i := range 300 {
+		fmt.Fprintln(&names, "d"+strconv.Itoa(i))
+	}
+	list := filepath.Join(t.TempDir(), "names")
+	check(t, os.WriteFile(list, []byte(names.String()), 0o600))
+	var enrolled struct{ Invites map[string]string }
+	s.operator.query(&enrolled, "enrol", "--from", list)
+	for _, name := range []string{"d0", "d0", "d1", "d2"} {
+		m := newMachine(t)
+		m.run("join", enrolled.Invites[name])
+		m.donate(2)
+	}
+	s.await("three of the four donors count", func(status wire.Status) bool {
+		return status.Donors == 3 && status.Uncounted == 1 && status.Enrolled == 300 && status.Models[0].MinCopies == 3
+	})
+	wantWords(t, s.operator.run("status"), "\nd1 ", "3 of 300 are online")
+	s.operator.run("enrol", "--remove", "d1")
+	s.operator.run("invite", "--revoke", "d0")
+	s.await("one counts, and one only stays", func(status wire.Status) bool {
+		return status.Donors == 1 && status.Uncounted == 1 && status.Enrolled == 298
+	})
+	if size := len(s.envelope()); size > 4000 {
+		t.Errorf("the catalogue has %d bytes", size)
+	}
 }
 
 func TestSurplusIsKeptUntilTheOperatorSaysWhomToTrust(t *testing.T) {

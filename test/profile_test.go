@@ -3,6 +3,7 @@
 package test
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -36,12 +37,32 @@ func TestTheSwarmKnowsThePopularSlicesBeforeAnyoneChats(t *testing.T) {
 				t.Errorf("the demand is %v", demand)
 			}
 
-			s.operator.run("withdraw", "profiled")
-			if profiles := s.catalog().Profiles; len(profiles) > 0 {
-				t.Errorf("the catalogue still has %d profiles", len(profiles))
+			saved := func() []string {
+				files, _ := filepath.Glob(filepath.Join(s.operator.data, "tracker", "library", "*.profile"))
+				return files
 			}
+			if len(saved()) != 1 || asker.Metadata().Profiles.Of(m.ID()) == nil {
+				t.Errorf("the tracker has saved %q, or the chatter has no profile", saved())
+			}
+			s.operator.run("withdraw", "profiled")
+			eventually(t, "the tracker has deleted the profile", func() bool { return len(saved()) == 0 })
 		})
 	}
+}
+
+func TestAProfileThatIsAddedLaterReachesTheTracker(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	file := generate(t, 2)
+	s.operator.run("publish", file, "--name", "late", "--no-profile")
+	asker := s.insider(node.Config{})
+	m, err := asker.TrackerClient().Model(t.Context(), "late")
+	check(t, err)
+	s.operator.run("publish", file, "--name", "late")
+	eventually(t, "the tracker has the profile", func() bool {
+		demand, _ := asker.TrackerClient().Demand(t.Context(), m.ID())
+		return slices.ContainsFunc(demand, func(d wire.Demand) bool { return d.Asked == popularity.MaxChats })
+	})
 }
 
 func TestAMachineThatCannotRunAModelStillPublishesIt(t *testing.T) {

@@ -27,6 +27,48 @@ func (s *swarm) heard(m *machine, role wire.Role) catalog.Catalog {
 	return c
 }
 
+func TestHostIsEnoughAfterARestore(t *testing.T) {
+	t.Parallel()
+	for _, withSeedsKey := range []bool{true, false} {
+		t.Run(fmt.Sprint("with the seed's key: ", withSeedsKey), func(t *testing.T) {
+			t.Parallel()
+			s := newReadySwarm(t)
+			s.operator.run("publish", generate(t, 2), "--name", "other", "--no-profile")
+			folder, backup := filepath.Join(s.operator.data, "operator"), t.TempDir()
+			check(t, os.CopyFS(backup, os.DirFS(folder)))
+			volunteer := s.volunteer()
+			volunteer.donate(4)
+			s.operator.run("withdraw", "other")
+			s.operator.run("ban", "198.51.100.0/24")
+			last := s.catalog().Version
+			eventually(t, "the donor has the changes", func() bool { return s.heard(volunteer, wire.Donor).Version == last })
+
+			s.seed.kill()
+			s.tracker.kill()
+			lost := []string{"operator", "seed/library", "tracker/library"}
+			if !withSeedsKey {
+				lost[1] = "seed"
+			}
+			for _, name := range lost {
+				check(t, os.RemoveAll(filepath.Join(s.operator.data, name)))
+			}
+			check(t, os.CopyFS(folder, os.DirFS(backup)))
+			host := s.operator.daemon("host")
+			eventually(t, "the folder has the changes, and lists its seed", func() bool {
+				return s.catalog().Version >= last && slices.Equal(s.catalog().Seeds, []wire.PeerID{s.seed.ID}) == withSeedsKey
+			})
+			ban := s.operator.begin("ban", "203.0.113.0/24")
+			ban.succeed()
+			wantWords(t, host.stderr.String()+ban.stderr.String(), "looks restored", "catch-up --dry-run")
+			eventually(t, "the donor has both bans", func() bool { return len(s.heard(volunteer, wire.Donor).BannedNetworks) == 2 })
+			if _, back := s.heard(volunteer, wire.Donor).Named("other"); back {
+				t.Error("the withdrawal has been undone")
+			}
+			wantWords(t, s.operator.run("catch-up"), "+ ban of 198.51.100.0/24", "- model other")
+		})
+	}
+}
+
 // The whole server is restored from a backup that lacks a ban, and signs before it has heard from the swarm.
 func TestChangesInARestoredFolderUndoNothing(t *testing.T) {
 	t.Parallel()

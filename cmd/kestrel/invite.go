@@ -174,6 +174,9 @@ func listInvites(env *environment) error {
 			if in.Enrolled {
 				state += ", enrolled"
 			}
+			if in.Batch > 0 {
+				state += fmt.Sprintf(" (the key of a batch of %d invites)", in.Batch)
+			}
 			if in.Nameless {
 				state += " (its name is lost, or it is a donor's id)"
 			}

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"slices"
 	"strings"
 
@@ -30,7 +31,7 @@ func Gifts(ctx context.Context, folder *publish.Folder) ([]Gift, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nameGifts(status.Gifts, folder.InviteNames()), nil
+	return nameGifts(c, status.Gifts, folder.InviteNames()), nil
 }
 
 // inviteNames holds the names that the operator's folder had under one version of the catalogue.
@@ -49,14 +50,26 @@ func (t *Tracker) Gifts() []Gift {
 		}
 		t.inviteNames.Store(names)
 	}
-	return nameGifts(t.tracker.Gifts(), names.byKey)
+	return nameGifts(t.metadata.Catalog(), t.tracker.Gifts(), names.byKey)
 }
 
 // nameGifts returns the gifts in the order of their names.
-func nameGifts(gifts []wire.Gift, names map[catalog.Key]string) []Gift {
+func nameGifts(c catalog.Catalog, gifts []wire.Gift, names map[catalog.Key]string) []Gift {
 	named := make([]Gift, len(gifts))
+	told := make(map[catalog.Key]bool)
 	for i, gift := range gifts {
-		named[i] = Gift{cmp.Or(names[gift.Invite], catalog.Key(gift.Invite).String()), gift}
+		told[gift.Invite] = true
+		key := catalog.Key(gift.Invite).String()
+		if c.Batches[wire.BatchOf(gift.Invite)] > 0 {
+			key = hex.EncodeToString(gift.Invite[:]) // Only its whole key revokes an invite of a batch, once its name is lost.
+		}
+		named[i] = Gift{cmp.Or(names[gift.Invite], key), gift}
+	}
+	for key, name := range names {
+		// Only the folder knows the invites of a batch whose donors are away.
+		if hasToldAll := len(gifts) < wire.MaxGifts; hasToldAll && !told[key] && c.IsEnrolled(key) {
+			named = append(named, Gift{name, wire.Gift{Invite: key}})
+		}
 	}
 	slices.SortFunc(named, func(a, b Gift) int { return strings.Compare(a.Name, b.Name) })
 	return named

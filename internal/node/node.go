@@ -136,7 +136,7 @@ func (n *Node) open() error {
 	n.up = uploadLimiter(n.cfg)
 	n.relayCap = network.NewCap(n.up)
 	n.host, err = listen(n.cfg.DataDir, network.Config{
-		Key: n.key, Ticket: n.cfg.Invite.Ticket.Private(), Role: n.role, Listen: n.cfg.Listen,
+		Key: n.key, Ticket: n.cfg.Invite.Ticket.Private(), Endorsement: n.cfg.Invite.Ticket.Endorsement(), Role: n.role, Listen: n.cfg.Listen,
 		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayCap: n.relayCap,
 		Paused: n.cfg.Paused != "", Pacing: n.cfg.pacing(), Sibling: n.cfg.siblingHost(), Edge: n.cfg.Edge, Log: n.log,
 		Hosting: n.cfg.Hosting, Memory: n.cfg.Memory, Stack: n.cfg.Stack,

@@ -41,6 +41,7 @@ func (s *Seed) serve(snapshot publish.Snapshot) error {
 	for _, source := range slices.Concat(snapshot.Sources, retired) {
 		if _, listed := announced.Model(source.Manifest.ID()); listed {
 			manifests = append(manifests, source.Manifest)
+			s.metadata.Profiles.Add(source.Profile)
 		}
 	}
 	if s.Paused() == nil {

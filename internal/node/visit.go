@@ -15,7 +15,7 @@ import (
 
 // Status asks the trackers for their summary of the swarm. It visits them with the given identity, and does not join the swarm.
 func Status(ctx context.Context, invite catalog.Invite, identity catalog.Signer) (*wire.Status, error) {
-	host, err := network.New(network.Config{Key: identity.Private(), Ticket: invite.Ticket.Private(), NoRelay: true})
+	host, err := network.New(network.Config{Key: identity.Private(), Ticket: invite.Ticket.Private(), Endorsement: invite.Ticket.Endorsement(), NoRelay: true})
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +44,7 @@ func Reach(ctx context.Context, listen string, invite catalog.Invite) (wire.Reac
 // question.
 func temporaryHost(listen string, ticket catalog.Signer, trackers []wire.Peer) (*network.Host, error) {
 	key := catalog.NewSigner().Private()
-	return network.New(network.Config{Key: key, Ticket: ticket.Private(), Listen: listen, Trackers: trackers, NoRelay: true})
+	return network.New(network.Config{Key: key, Ticket: ticket.Private(), Endorsement: ticket.Endorsement(), Listen: listen, Trackers: trackers, NoRelay: true})
 }
 
 // visitDialTimeout is how long a visitor tries to reach a tracker.
@@ -83,7 +83,7 @@ func AskReachableCatalogs(ctx context.Context, invite catalog.Invite, identity c
 func askCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Signer, dialTimeout time.Duration, enough func(Heard) bool) (heard Heard, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	host, err := network.New(network.Config{Key: identity.Private(), Ticket: invite.Ticket.Private(), NoRelay: true})
+	host, err := network.New(network.Config{Key: identity.Private(), Ticket: invite.Ticket.Private(), Endorsement: invite.Ticket.Endorsement(), NoRelay: true})
 	if err != nil {
 		return heard, err
 	}

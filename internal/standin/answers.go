@@ -63,7 +63,7 @@ func (s *Server) otherStandIns(asker *member) (found []wire.Source) {
 
 func (s *Server) manifest(key string) *wire.Manifest {
 	if m, ok := s.cfg.Metadata.Offered(key); ok {
-		return &wire.Manifest{Raw: m.Raw()}
+		return s.cfg.Metadata.Profiles.Message(m)
 	}
 	return new(wire.Manifest)
 }

@@ -157,7 +157,7 @@ func answerVisitor(cfg Config, conn network.Conn) {
 			answers = append(answers, state)
 		case *wire.GetManifest:
 			if found, ok := cfg.Metadata.Offered(m.Name); ok {
-				answers = append(answers, &wire.Manifest{Raw: found.Raw()})
+				answers = append(answers, cfg.Metadata.Profiles.Message(found))
 			}
 		}
 		if answers == nil || wire.Write(conn, answers...) != nil {

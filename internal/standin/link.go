@@ -19,8 +19,8 @@ import (
 const (
 	// maxUnanswered bounds the queries that wait for one stand-in.
 	maxUnanswered = 64
-	// maxDonorFieldBytes bounds a message from a donor. It allows for a catalogue, or the manifest of some 50,000 slices.
-	maxDonorFieldBytes = 2 * wire.MaxCatalogBytes
+	// maxDonorFieldBytes bounds a message from a donor. It allows for a catalogue, or the manifest of some 100,000 slices.
+	maxDonorFieldBytes = wire.MaxCatalogBytes + 1<<10
 	// candidatesLast is how often a stand-in is asked for a new list of other stand-ins.
 	candidatesLast = 10 * time.Second
 )

@@ -63,7 +63,7 @@ func (cfg Config) countedHolders(ref manifest.Ref) []wire.Source {
 	return cfg.Counted.Holders(ref)
 }
 
-// maxMemberFieldBytes bounds a message from a member. It allows for a catalogue with its usage profiles.
+// maxMemberFieldBytes bounds a message from a member. It allows for the catalogue of some 400 models.
 const maxMemberFieldBytes = 256 << 10
 
 // writeBytes is the most that is written under one deadline.

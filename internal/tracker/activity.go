@@ -57,25 +57,26 @@ func (t *Tracker) SeedBytesPerS() (total int64) {
 	return total
 }
 
-// Gifts returns what each enrolled donor gives, in the catalogue's order. It is for the operator's eyes only.
-func (t *Tracker) Gifts() []wire.Gift {
+// Gifts returns what each enrolled donor gives, those who are online first. Of a batch of invites, it knows only those. It is for the
+// operator's eyes only.
+func (t *Tracker) Gifts() (gifts []wire.Gift) {
 	signed := t.cfg.Metadata.Catalog()
-	enrolled := signed.ValidEnrolled()
-	gifts := make([]wire.Gift, len(enrolled))
-	byInvite := make(map[catalog.Key]*wire.Gift, len(enrolled))
-	for i, invite := range enrolled {
-		gifts[i].Invite = invite
-		byInvite[invite] = &gifts[i]
-	}
+	online := make(map[catalog.Key]bool)
 	t.mu.Lock()
-	defer t.mu.Unlock()
 	for _, s := range t.sessions {
-		if gift := byInvite[signed.Credential(s.peer.ID, catalog.Key(s.conn.Ticket()))]; gift != nil && s.peer.Counted() {
-			gift.Online = true
-			gift.DiskBytes = s.peer.DiskBytes
-			gift.HeldBytes = max(s.peer.DiskBytes-s.peer.FreeBytes, 0)
-			gift.SentBytes = s.activity.SentBytes
+		if s.peer.Counted() && s.peer.Enrolled() {
+			invite := signed.Credential(s.peer.ID, catalog.Key(s.conn.Ticket()))
+			online[invite] = true
+			gifts = append(gifts, wire.Gift{
+				Invite: invite, Online: true, DiskBytes: s.peer.DiskBytes, HeldBytes: max(s.peer.DiskBytes-s.peer.FreeBytes, 0), SentBytes: s.activity.SentBytes,
+			})
 		}
 	}
-	return gifts
+	t.mu.Unlock()
+	for _, invite := range signed.ValidEnrolled() {
+		if !online[invite] && signed.Batches[invite] == 0 {
+			gifts = append(gifts, wire.Gift{Invite: invite})
+		}
+	}
+	return gifts[:min(len(gifts), wire.MaxGifts)]
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
-	"github.com/kestrel-commons/kestrel/internal/model/popularity"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -50,11 +49,7 @@ func (t *Tracker) followMetadata() {
 		entry, _ := catalog.Model(m.Layout.ID())
 		m.OnWeb = entry.URL != ""
 		m.Staged = catalog.IsStaged(entry.ID())
-		profile, err := popularity.Decode(catalog.Profiles[entry.Manifest], len(m.Slices))
-		if err != nil {
-			t.cfg.Log.Warn("ignoring a model's usage profile, which cannot be decoded", "model", entry.Name, "error", err)
-		}
-		m.SetProfile(profile)
+		applyProfile(m, t.cfg)
 	}
 	t.catchUp.noteModels(time.Now())
 	t.unsettle()
@@ -64,12 +59,21 @@ func (t *Tracker) followMetadata() {
 	t.seekManifests(time.Now())
 }
 
-func enrolmentOf(access catalog.Access, unenrolled []catalog.Key) index.Enrolment {
-	enrolment := make(index.Enrolment)
-	for _, ticket := range access.Enrolled {
-		enrolment[index.Invite(ticket)] = access.Honours(ticket) && !slices.Contains(unenrolled, ticket)
+// applyProfile gives an indexed model the usage profile that the tracker has for it.
+func applyProfile(m *index.Model, cfg Config) {
+	if err := m.SetEncodedProfile(cfg.Metadata.Profiles.Of(m.Layout.ID())); err != nil {
+		cfg.Log.Warn("ignoring a model's usage profile, which cannot be decoded", "model", m.Layout.ID(), "error", err)
 	}
-	return enrolment
+}
+
+func enrolmentOf(access catalog.Access, unenrolled []catalog.Key) index.Enrolment {
+	entries := access.Enrolment()
+	for _, ticket := range unenrolled {
+		if access.IsEnrolled(ticket) {
+			entries[ticket] = false
+		}
+	}
+	return index.NewEnrolment(entries)
 }
 
 // queueState queues the tracker's state for a peer, after the catalogue if the peer's is older.
@@ -111,7 +115,7 @@ func (s *session) sendCatalog() {
 		return
 	}
 	s.version = max(s.version, version)
-	s.out.add(t.edition.messageFor(s.base))
+	s.out.add(t.edition.messageFor(s.base, s.out.compact.Load()))
 	if s.takesPatches {
 		s.base = t.edition.hash
 	}
@@ -120,7 +124,7 @@ func (s *session) sendCatalog() {
 func (s *session) sendManifest(query *wire.GetManifest, now time.Time) {
 	answer := new(wire.Manifest)
 	if m, ok := s.tracker.cfg.Metadata.Offered(query.Name); ok {
-		answer.Raw = m.Raw()
+		answer = s.tracker.cfg.Metadata.Profiles.Message(m)
 	} else {
 		answer.Unsure = !s.tracker.checkWithSeeds(now)
 	}
@@ -176,23 +180,54 @@ func (t *Tracker) takeManifest(s *session, m *wire.Manifest) {
 	t.mu.Lock()
 	s.answered = time.Now()
 	s.sendingManifest = false
+	wanted := s.wantsManifest()
 	t.mu.Unlock()
-	if len(m.Raw) == 0 || len(t.cfg.Metadata.Missing()) == 0 {
+	if len(m.Raw) == 0 || !wanted {
 		return
 	}
-	if _, err := t.cfg.Metadata.Add(m.Raw); errors.Is(err, metadata.ErrNotSaved) {
+	if _, err := t.cfg.Metadata.Profiles.Take(m); errors.Is(err, metadata.ErrNotSaved) {
 		t.cfg.Log.Warn("could not save a model's manifest to disk, so it is kept in memory only", "error", err)
 	}
 	t.followMetadata()
+	id := manifest.Sum(m.Raw).ModelID()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, indexed := range t.index.Models() {
+		if len(m.Profile) > 0 && indexed.Layout.ID() == id {
+			applyProfile(indexed, t.cfg)
+		}
+	}
 }
 
 // beginManifest notes that a long manifest has begun to arrive from a peer, and reports whether the tracker wants it.
 func (t *Tracker) beginManifest(s *session) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s.sendingManifest = time.Since(s.soughtAt) < wire.Lease && len(t.cfg.Metadata.Missing()) > 0
+	s.sendingManifest = time.Since(s.soughtAt) < wire.Lease && s.wantsManifest()
 	s.progressAt = time.Now()
 	return s.sendingManifest
+}
+
+// wantsManifest reports whether the tracker lacks a manifest, or has asked the peer for a profile, which comes with one.
+func (s *session) wantsManifest() bool {
+	return len(s.askedProfiles) > 0 || len(s.tracker.cfg.Metadata.Missing()) > 0
+}
+
+// seekProfile asks a seed for a profile that is new, or did not come with its manifest. The seed may lack it too, so it is asked once.
+func (s *session) seekProfile(now time.Time) {
+	known := s.tracker.cfg.Metadata
+	c := known.Catalog()
+	for _, entry := range c.All() {
+		if known.Profiles.Lacks(entry) && !s.askedProfiles[entry.Profile] && !s.owesManifest(now) {
+			if s.askedProfiles == nil {
+				s.askedProfiles = make(map[string]bool)
+			}
+			s.askedProfiles[entry.Profile] = true
+			s.soughtAt = now
+			s.out.push(&wire.GetManifest{Name: c.ManifestKey(entry)})
+			return
+		}
+	}
 }
 
 // deliversManifest reports whether a long manifest is arriving from the peer, and has not stalled.
@@ -204,11 +239,17 @@ func (s *session) deliversManifest(now time.Time) bool {
 // have it, and a few other peers in case those are down. Nobody is asked again before answering.
 func (t *Tracker) seekManifests(now time.Time) {
 	const retry = 500 * time.Millisecond
-	missing := t.cfg.Metadata.Missing()
-	if len(missing) == 0 || now.Sub(t.manifestsAskedAt) < retry {
+	if now.Sub(t.manifestsAskedAt) < retry {
 		return
 	}
 	t.manifestsAskedAt = now
+	missing := t.cfg.Metadata.Missing()
+	if len(missing) == 0 {
+		for p := range t.index.Seeds() {
+			t.sessions[p.ID].seekProfile(now)
+		}
+		return
+	}
 	ask := func(s *session) {
 		s.soughtAt = now
 		s.out.push(&wire.GetManifest{Name: t.cfg.Metadata.Catalog().ManifestKey(missing[rand.IntN(len(missing))])})

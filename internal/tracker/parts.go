@@ -28,12 +28,12 @@ func isAnswer(m wire.Message) bool {
 }
 
 // sendInParts writes a manifest's parts, and the Manifest that ends them.
-func (o *outbox) sendInParts(raw []byte) error {
+func (o *outbox) sendInParts(m *wire.Manifest) error {
 	added := make(chan struct{}, 1)
 	o.setAdded(added)
 	defer o.setAdded(nil)
 	var frame []byte
-	for batch := range slices.Chunk(raw, batchBytes) {
+	for batch := range slices.Chunk(m.Raw, batchBytes) {
 		// The rate limits are charged for a whole batch at once, since a small write would skip the operator's.
 		for unpaidBytes := len(batch); len(batch) > 0; unpaidBytes = 0 {
 			if err := o.awaitTurn(unpaidBytes, added); err != nil {
@@ -48,7 +48,7 @@ func (o *outbox) sendInParts(raw []byte) error {
 			}
 		}
 	}
-	return o.send([]wire.Message{new(wire.Manifest)})
+	return o.send([]wire.Message{&wire.Manifest{Profile: m.Profile}})
 }
 
 func (o *outbox) setAdded(added chan<- struct{}) {

@@ -17,6 +17,8 @@ const minPatchedBytes = smallWriteBytes * 3 / 4
 type edition struct {
 	envelope []byte
 	hash     manifest.Hash
+	// packed is the envelope as catalog.Pack returns it.
+	packed []byte
 	// patch turns the previous catalogue into this one. It is nil if it would save little.
 	patch []byte
 	// previous is the hash of that catalogue's envelope.
@@ -28,7 +30,7 @@ func (e *edition) update(envelope []byte) {
 	if bytes.Equal(envelope, e.envelope) {
 		return
 	}
-	next := edition{envelope: envelope, hash: manifest.Sum(envelope), previous: e.hash}
+	next := edition{envelope: envelope, hash: manifest.Sum(envelope), packed: catalog.Pack(envelope), previous: e.hash}
 	if len(envelope) >= minPatchedBytes {
 		if patch := catalog.Diff(e.envelope, envelope); len(patch) <= min(len(envelope)/2, batchBytes) {
 			next.patch = patch
@@ -41,9 +43,12 @@ func (e *edition) update(envelope []byte) {
 func (e *edition) patches(base manifest.Hash) bool { return e.patch != nil && base == e.previous }
 
 // messageFor returns the message that brings the catalogue to a session whose last one had the hash base.
-func (e *edition) messageFor(base manifest.Hash) *wire.Catalog {
-	if e.patches(base) {
+func (e *edition) messageFor(base manifest.Hash, compact bool) *wire.Catalog {
+	switch {
+	case e.patches(base):
 		return &wire.Catalog{Patch: e.patch}
+	case compact && e.packed != nil:
+		return &wire.Catalog{Packed: e.packed}
 	}
 	return &wire.Catalog{Envelope: e.envelope}
 }

@@ -182,7 +182,8 @@ func TestEveryMessageCanGainAField(t *testing.T) {
 
 func TestAMessageThatLacksItsLastFieldIsMalformed(t *testing.T) {
 	kind, fields, _ := split(t, wire.Append(nil, &wire.State{CatalogVersion: 3, CatalogDigest: 5}))
-	if got, err := readOne(frameOf(kind, fields[:len(fields)-1], nil)); !errors.Is(err, wire.ErrMalformed) {
+	const sinceOldestVersion = 1 // KeptModels may be missing.
+	if got, err := readOne(frameOf(kind, fields[:len(fields)-sinceOldestVersion-1], nil)); !errors.Is(err, wire.ErrMalformed) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }

@@ -193,6 +193,8 @@ type Manifest struct {
 	// Unsure means that the tracker has no such manifest, but that a seed which
 	// it has not heard from just now might have it.
 	Unsure bool
+	// Profile is the model's usage profile, if the sender has it.
+	Profile []byte
 }
 
 // Kind implements Message.
@@ -201,4 +203,8 @@ func (*Manifest) Kind() Kind { return KindManifest }
 func (m *Manifest) fields(c *codec) {
 	c.bytes(&m.Raw, MaxFieldBytes)
 	c.bool(&m.Unsure)
+	if c.ended() {
+		return
+	}
+	c.bytes(&m.Profile, MaxFieldBytes)
 }

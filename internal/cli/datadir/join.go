@@ -126,7 +126,7 @@ func (d Dir) confirm(ctx context.Context, given, saved catalog.Invite, newest ca
 	ticket := given.Ticket.Key()
 	answered := len(heard.Admitted) > 0
 	sameTicket := saved.Root == given.Root && saved.Ticket.Key() == ticket
-	knownTicket := sameTicket || ticket == catalog.Key{} || slices.Contains(newest.Invites, ticket)
+	knownTicket := sameTicket || ticket == catalog.Key{} || newest.Lists(ticket)
 	refused := heard.Denial != nil && !answered
 	switch {
 	case isRevoked(newest, given), refused && heard.Denial.Why == wire.Uninvited:
@@ -169,7 +169,7 @@ func isPublic(c catalog.Catalog, ticket catalog.Key) bool {
 // isRevoked reports whether a catalogue says that an invite has been revoked, which is never undone.
 func isRevoked(c catalog.Catalog, invite catalog.Invite) bool {
 	ticket := invite.Ticket.Key()
-	return slices.Contains(c.Revoked, ticket) || (ticket == catalog.Key{} && c.Closed)
+	return c.Revokes(ticket) || (ticket == catalog.Key{} && c.Closed)
 }
 
 // newestOf returns the newest of c and of the envelopes that the swarm's operator has signed.

@@ -172,6 +172,11 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		return nil, err
 	}
 	seed.Go(func(ctx context.Context) { hearWhileShutOut(ctx, dir, seed) })
+	// A seed by itself may run from a copy of a folder that is still in use, and its operator should hear that the copy is stale.
+	isHost := cfg.BesideTracker != wire.PeerID{}
+	if isHost {
+		seed.Go(func(ctx context.Context) { followSwarm(ctx, folder, seed, cfg.Log) })
+	}
 	if enlistsNow {
 		return seed, nil
 	}
@@ -189,6 +194,9 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		// A tracker tells only listed seeds of a conflicting catalogue, and it is the seed that reports a folder as behind.
 		for _, copied := range folder.Copies() {
 			_, _ = seed.Metadata().Offer(copied.Envelope) // A forged one is dropped.
+		}
+		if isHost {
+			takeSwarmsCatalog(folder, seed, cfg.Log)
 		}
 		const retryAfter = 5 * time.Second
 		for err := enlist(); err != nil; err = enlist() {

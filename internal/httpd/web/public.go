@@ -64,7 +64,7 @@ func Linked(n *node.Tracker, offer release.Offer) http.Handler {
 		welcome := func() bool {
 			c := n.Metadata().Catalog()
 			// Only the ticket is a secret. The rest of an invite is in the catalogue.
-			hasSecret := err == nil && invite.Root == c.Root && slices.Contains(c.Invites, invite.Ticket.Key())
+			hasSecret := err == nil && invite.Root == c.Root && c.Lists(invite.Ticket.Key())
 			return hasSecret && !isBanned(c, r)
 		}
 		if !welcome() {

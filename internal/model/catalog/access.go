@@ -12,8 +12,7 @@ import (
 const (
 	// MaxBans limits the number of banned peers, and separately the number of banned networks.
 	MaxBans = 1024
-	// MaxInvites limits the number of named invites, including those that have been revoked. With all of
-	// them enrolled, a catalogue still has room for its profiles and its bans.
+	// MaxInvites limits the number of entries for named invites, including those that have been revoked. A batch is one entry.
 	MaxInvites = 3200
 
 	// widestBanIPv4 and widestBanIPv6 are the shortest prefixes that can be banned. No single
@@ -29,6 +28,8 @@ type Access struct {
 
 	// Invites holds the public key of each named invite that is valid.
 	Invites []Key `json:"invites,omitempty"`
+	// Batches says how many invites each key stands for that is a batch's, and not a single invite's.
+	Batches map[Key]int `json:"batches,omitempty"`
 	// Revoked holds the public key of each named invite that has been revoked.
 	Revoked []Key `json:"revoked,omitempty"`
 	// RevokedDonors holds those of the revoked keys that may stand for a donor's id, and that the operator has revoked one by one.
@@ -59,9 +60,9 @@ func (a Access) bans(id wire.PeerID, addr netip.Addr) bool {
 // key stands for the public invite, which has no ticket.
 func (a Access) Honours(ticket Key) bool {
 	if a.Closed {
-		return slices.Contains(a.Invites, ticket)
+		return a.Lists(ticket)
 	}
-	return !slices.Contains(a.Revoked, ticket)
+	return !a.Revokes(ticket)
 }
 
 // Enrols reports whether the swarm uses enrolment. If it does, only enrolled donors count toward a
@@ -75,7 +76,7 @@ func (a Access) Evicts() bool { return a.Enrols() || a.TrustsEveryone }
 
 // IsEnrolled reports whether the invite with this ticket is enrolled, and has not been revoked.
 func (a Access) IsEnrolled(ticket Key) bool {
-	return slices.Contains(a.Enrolled, ticket) && a.Honours(ticket)
+	return slices.Contains(a.Enrolled, a.EntryOf(ticket)) && a.Honours(ticket)
 }
 
 // Trusts reports whether the operator answers for a donor with this ticket, so that its proof of a
@@ -85,9 +86,6 @@ func (a Access) Trusts(ticket Key) bool { return a.Evicts() && a.MayWitness(tick
 // MayWitness reports whether a donor with this ticket may be one of an eviction's three witnesses.
 // That is never enough for a deletion, which also needs a holder that the operator answers for.
 func (a Access) MayWitness(ticket Key) bool { return !a.Enrols() || a.IsEnrolled(ticket) }
-
-// EnrolledInvites returns how many enrolled invites have not been revoked.
-func (a Access) EnrolledInvites() int { return len(a.ValidEnrolled()) }
 
 // ValidEnrolled returns the enrolled invites that have not been revoked. It does not call Honours, which searches a list for each.
 func (a Access) ValidEnrolled() []Key {
@@ -129,7 +127,7 @@ func (a Access) check() error {
 	case len(a.BannedPeers) > MaxBans || len(a.BannedNetworks) > MaxBans:
 		return fmt.Errorf("at most %d peers and as many networks can be banned; lift some bans, or ban a wider network", MaxBans)
 	case len(a.Invites)+len(a.Revoked) > MaxInvites || max(len(a.Enrolled), len(a.RevokedDonors)) > MaxInvites:
-		return fmt.Errorf("a swarm has at most %d named invites; those that have been revoked count too, until `kestrel invite --revoke public` has closed the swarm", MaxInvites)
+		return fmt.Errorf("a swarm has at most %d named invites, apart from those that `kestrel enrol` makes; those that have been revoked count too, until `kestrel invite --revoke public` has closed the swarm", MaxInvites)
 	case slices.Contains(slices.Concat(a.Invites, a.Revoked, a.Enrolled), Key{}):
 		return errors.New("the catalogue lists a named invite whose key is empty")
 	}

@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"slices"
 	"strings"
 	"unicode"
 
@@ -29,14 +28,11 @@ import (
 // These constants limit the size of a catalogue.
 const (
 	// MaxBytes limits the size of a signed catalogue, including its envelope.
-	MaxBytes    = 1 << 20
-	MaxModels   = 256
+	MaxBytes    = wire.MaxCatalogBytes
+	MaxModels   = wire.MaxModels
 	MaxTrackers = 16
 	MaxSeeds    = 64
 	MaxURLBytes = 2048
-	// MaxProfileBytes limits the total size of the usage profiles in a catalogue, so that it always
-	// has room for bans.
-	MaxProfileBytes = 128 << 10
 
 	// MaxDialableSeeds is the most seeds that an invite gives addresses for. A node dials them when
 	// no tracker answers.
@@ -78,9 +74,7 @@ type Catalog struct {
 	// invite has no ticket, so anybody can work it out from another invite, or from a visit to the tracker.
 	PublicTicket Key `json:"public_ticket,omitzero"`
 
-	// Profiles maps a manifest's hash to that model's usage profile, if it has one, as package
-	// popularity encodes it. Profiles are not in the manifests, so that changing one does not make
-	// a new version of the model.
+	// Profiles holds the usage profiles that 56a64e4b and earlier builds have published, by the hashes of their manifests. See Model.Profile.
 	Profiles map[manifest.Hash][]byte `json:"profiles,omitempty"`
 
 	// SeedAddrs gives the addresses of some of the seeds, so that a node can dial them when no
@@ -139,6 +133,9 @@ type Model struct {
 	// NameReusedIn is the version of the catalogue in which the name was given to other weights after it had been
 	// withdrawn, or zero if it never was. It stands in for Catalog.Retired for the versions which that does not name.
 	NameReusedIn uint64 `json:"name_reused_in,omitzero"`
+	// Profile is the ProfileDigest of the model's usage profile, or empty if it has none. The profile is not in the manifest, so
+	// that changing it does not make a new version of the model.
+	Profile string `json:"profile,omitzero"`
 	About
 	// Facts is zero for a synthetic model, and for one that an earlier build has published.
 	Facts gguf.Facts `json:"facts,omitzero"`
@@ -179,7 +176,7 @@ func (c Catalog) DiscardsRetired() bool { return c.DiscardIn != 0 && c.DiscardIn
 
 // Named finds a released model by name.
 func (c Catalog) Named(name string) (Model, bool) {
-	return find(c.Models, func(m Model) bool { return m.Name == name })
+	return find(c.Models, func(m *Model) bool { return m.Name == name })
 }
 
 // Model finds a model, released or staged, by the short identifier of its manifest.
@@ -190,24 +187,23 @@ func (c Catalog) Model(id manifest.ModelID) (Model, bool) {
 	return find(c.Staged, hasID(id))
 }
 
-func hasID(id manifest.ModelID) func(Model) bool {
-	return func(m Model) bool { return m.ID() == id }
+func hasID(id manifest.ModelID) func(*Model) bool {
+	return func(m *Model) bool { return m.Manifest.ModelID() == id }
 }
 
-func find(models []Model, match func(Model) bool) (Model, bool) {
-	if i := slices.IndexFunc(models, match); i >= 0 {
-		return models[i], true
+// find gives match pointers, since copying each entry would be most of the cost.
+func find(models []Model, match func(*Model) bool) (Model, bool) {
+	for i := range models {
+		if match(&models[i]) {
+			return models[i], true
+		}
 	}
 	return Model{}, false
 }
 
-// ProfileBytes returns the size of all the usage profiles together.
-func (c Catalog) ProfileBytes() (n int) {
-	for _, profile := range c.Profiles {
-		n += len(profile)
-	}
-	return n
-}
+// ProfileDigest returns the digest of an encoded usage profile. It is short, since every node gets every model's, and a forged profile
+// could only slow a model down.
+func ProfileDigest(encoded []byte) string { return fmt.Sprintf("%016x", digestOf(encoded)) }
 
 // HasPublicInvite reports whether the public invite is valid. It is not once it has been revoked, or if the swarm never had one.
 func (c Catalog) HasPublicInvite() bool { return c.Honours(c.PublicTicket) }
@@ -315,8 +311,6 @@ func (c Catalog) check() error {
 		return fmt.Errorf("a catalogue holds at most %d seeds", MaxSeeds)
 	case len(c.Ancestors) > MaxAncestors:
 		return fmt.Errorf("the catalogue is invalid: it names more than %d ancestors", MaxAncestors)
-	case c.ProfileBytes() > MaxProfileBytes:
-		return errors.New("the catalogue has no room for another usage profile; publish with --no-profile")
 	case c.Version/EpochVersions != c.Epoch:
 		return fmt.Errorf("%w: the root key has not authorised its signing key to sign version %d", ErrForged, c.Version)
 	}
@@ -329,7 +323,9 @@ func (c Catalog) check() error {
 }
 
 func checkModels(models []Model) error {
-	for i, m := range models {
+	names := make(map[string]bool, len(models))
+	ids := make(map[manifest.ModelID]bool, len(models))
+	for _, m := range models {
 		if err := errors.Join(manifest.CheckName(m.Name), m.Check()); err != nil {
 			return err
 		}
@@ -339,9 +335,11 @@ func checkModels(models []Model) error {
 		if err := CheckURL(m.URL); m.URL != "" && err != nil {
 			return err
 		}
-		if slices.ContainsFunc(models[:i], func(o Model) bool { return o.Name == m.Name || o.ID() == m.ID() }) {
+		if names[m.Name] || ids[m.ID()] {
 			return fmt.Errorf("the catalogue lists model %s twice", m.Name)
 		}
+		names[m.Name] = true
+		ids[m.ID()] = true
 	}
 	return nil
 }

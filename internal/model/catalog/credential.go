@@ -29,6 +29,7 @@ func (c Catalog) RevokesDonorKey(key Key) bool {
 
 // readmits reports whether an invite lets a revoked donor in again.
 func (a Access) readmits(ticket, donor Key) bool {
+	ticket = a.EntryOf(ticket)
 	revokedIn, numbered := a.Generations[donor.String()]
 	if !numbered { // An earlier build has left only the order of enrolment to go by.
 		return a.IsEnrolled(ticket) && slices.Contains(a.enrolledAfter(donor), ticket)
@@ -58,6 +59,11 @@ const inheritedGeneration = 1
 
 func (a Access) latestGeneration() int {
 	return slices.Max(slices.AppendSeq([]int{inheritedGeneration}, maps.Values(a.Generations)))
+}
+
+// ReadmitsAll reports whether an invite was made since every revocation of a donor.
+func (a Access) ReadmitsAll(ticket Key) bool {
+	return !slices.ContainsFunc(a.RevokedDonors, func(donor Key) bool { return !a.readmits(ticket, donor) })
 }
 
 // withGeneration returns a with some keys in a generation, unless they are in a later one.

@@ -51,7 +51,10 @@ func (c Catalog) WithDenialsOf(rival, base Catalog) Catalog {
 }
 
 // UnenrolledSince returns the keys that base enrols, and c does not.
-func (c Catalog) UnenrolledSince(base Catalog) []Key { return beyond(base.Enrolled, c.Enrolled) }
+func (c Catalog) UnenrolledSince(base Catalog) []Key {
+	leftABatch := slices.DeleteFunc(beyond(c.Invites, base.Invites), func(key Key) bool { return !base.IsEnrolled(key) })
+	return beyond(slices.Concat(base.Enrolled, leftABatch), c.Enrolled)
+}
 
 // beyond returns the items of a list that are not among the others.
 func beyond[T comparable](list, others []T) []T {

@@ -18,7 +18,9 @@ import (
 const (
 	invitePrefix = "kestrel2"
 	olderPrefix  = "kestrel1"
-	newerPrefix  = "kestrel3"
+	// endorsedPrefix begins an invite of a batch, so that a program which cannot show an endorsement asks for an upgrade.
+	endorsedPrefix = "kestrel3"
+	newerPrefix    = "kestrel4"
 
 	// checksumBytes is the length of an invite's checksum. With it, a badly copied invite gets a
 	// clear error, instead of looking like a swarm that is down.
@@ -35,6 +37,8 @@ var ErrBadInvite = errors.New("bad invite")
 // ErrFirstInvite means that an invite is in the first format, which had no root key and is no
 // longer supported.
 var ErrFirstInvite = fmt.Errorf("%w: the invite is for an older kestrel; ask the operator for a new one", ErrBadInvite)
+
+var errNewerInvite = fmt.Errorf("%w: the invite is for a newer kestrel; upgrade kestrel on this machine", ErrBadInvite)
 
 // Invite holds all that a new node needs in order to join a swarm: which root key to trust, and
 // which trackers and seeds to contact first.
@@ -64,6 +68,7 @@ func (in Invite) String() string {
 	b.AddUint8LengthPrefixed(func(b *cryptobyte.Builder) {
 		if in.Ticket.private != nil {
 			b.AddBytes(in.Ticket.private.Seed())
+			b.AddBytes(in.Ticket.endorsement)
 		}
 	})
 	addPeers(&b, in.Trackers, 0, in.Members)
@@ -71,7 +76,11 @@ func (in Invite) String() string {
 	// Encoding fails only for addresses that no valid catalogue has. The body is then empty, and
 	// ParseInvite refuses the result.
 	body, _ := b.Bytes()
-	return invitePrefix + base64.RawURLEncoding.EncodeToString(append(body, checksum(body)...))
+	prefix := invitePrefix
+	if in.Ticket.endorsement != nil {
+		prefix = endorsedPrefix
+	}
+	return prefix + base64.RawURLEncoding.EncodeToString(append(body, checksum(body)...))
 }
 
 // addPeers encodes a list of peers. For each one it writes the id, the length of the address list
@@ -111,22 +120,25 @@ func ParseInvite(text string) (Invite, error) {
 		return Invite{}, ErrFirstInvite
 	}
 	if strings.HasPrefix(text, newerPrefix) {
-		return Invite{}, fmt.Errorf("%w: the invite is for a newer kestrel; upgrade kestrel on this machine", ErrBadInvite)
+		return Invite{}, errNewerInvite
 	}
-	encoded, ok := strings.CutPrefix(text, invitePrefix)
+	ok := strings.HasPrefix(text, invitePrefix) || strings.HasPrefix(text, endorsedPrefix)
 	if !ok && isLink {
 		return Invite{}, fmt.Errorf("%w: that link has no invite in it; copy all of it again, or copy the command on its page", ErrBadInvite)
 	}
 	if !ok {
 		return Invite{}, fmt.Errorf("%w: an invite must begin with %q", ErrBadInvite, invitePrefix)
 	}
-	body, ok := checkedBody(encoded)
+	body, ok := checkedBody(text)
 	if !ok {
 		return Invite{}, fmt.Errorf("%w: it is cut short or mistyped; copy all of it again", ErrBadInvite)
 	}
 	in, ok := decodeInvite(body)
 	if !ok {
 		return Invite{}, fmt.Errorf("%w: the invite's checksum is right, but its contents are malformed", ErrBadInvite)
+	}
+	if strings.HasPrefix(text, endorsedPrefix) && in.Ticket.endorsement == nil {
+		return Invite{}, errNewerInvite
 	}
 	if err := errors.Join(checkTrackers(in.Trackers), checkAddrs(in.Seeds)); err != nil {
 		return Invite{}, fmt.Errorf("%w: %w", ErrBadInvite, err)
@@ -135,8 +147,8 @@ func ParseInvite(text string) (Invite, error) {
 }
 
 // checkedBody decodes what follows an invite's prefix, if it ends in the right checksum.
-func checkedBody(encoded string) ([]byte, bool) {
-	raw, err := base64.RawURLEncoding.Strict().DecodeString(encoded)
+func checkedBody(invite string) ([]byte, bool) {
+	raw, err := base64.RawURLEncoding.Strict().DecodeString(invite[min(len(invite), len(invitePrefix)):])
 	end := len(raw) - checksumBytes
 	if err != nil || end < 0 {
 		return nil, false
@@ -153,7 +165,9 @@ func decodeInvite(s cryptobyte.String) (in Invite, ok bool) {
 	switch len(ticket) {
 	case 0:
 	case ed25519.SeedSize:
-		in.Ticket = Signer{ed25519.NewKeyFromSeed(ticket)}
+		in.Ticket = Signer{private: ed25519.NewKeyFromSeed(ticket)}
+	case ed25519.SeedSize + wire.EndorsementBytes:
+		in.Ticket = Signer{ed25519.NewKeyFromSeed(ticket[:ed25519.SeedSize]), ticket[ed25519.SeedSize:]}
 	default:
 		return Invite{}, false
 	}

@@ -13,6 +13,8 @@ import (
 	"fmt"
 
 	"github.com/secure-systems-lab/go-securesystemslib/dsse"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // Key is the public half of a root key, a signing key or an invite's ticket.
@@ -34,18 +36,25 @@ func (k *Key) UnmarshalText(text []byte) error {
 }
 
 // Signer is the private half of a Key. The zero value means that there is no key.
-type Signer struct{ private ed25519.PrivateKey }
+type Signer struct {
+	private ed25519.PrivateKey
+	// endorsement is nil, except for the ticket of an invite in a batch.
+	endorsement []byte
+}
+
+// endorsementBlock is the type of the PEM block that follows an endorsed ticket's key.
+const endorsementBlock = "KESTREL ENDORSEMENT"
 
 // NewSigner makes a random key.
 func NewSigner() Signer {
 	var seed [ed25519.SeedSize]byte
 	rand.Read(seed[:])
-	return Signer{ed25519.NewKeyFromSeed(seed[:])}
+	return Signer{private: ed25519.NewKeyFromSeed(seed[:])}
 }
 
 // ParseSigner parses a private key in the form that Signer.PEM produces.
 func ParseSigner(text []byte) (Signer, error) {
-	block, _ := pem.Decode(text)
+	block, rest := pem.Decode(text)
 	if block == nil {
 		return Signer{}, errors.New("the key is not in PEM form")
 	}
@@ -57,7 +66,13 @@ func ParseSigner(text []byte) (Signer, error) {
 	if !ok {
 		return Signer{}, errors.New("the key is not an Ed25519 key")
 	}
-	return Signer{private}, nil
+	if !bytes.Contains(rest, []byte(endorsementBlock)) {
+		return Signer{private: private}, nil
+	}
+	if block, _ = pem.Decode(rest); block == nil || len(block.Bytes) != wire.EndorsementBytes {
+		return Signer{}, errors.New("the key's endorsement is damaged")
+	}
+	return Signer{private, block.Bytes}, nil
 }
 
 // PEM returns the private key as PKCS #8 in PEM form, which tools such as OpenSSL can read.
@@ -66,15 +81,19 @@ func (s Signer) PEM() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), nil
+	text := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
+	if s.endorsement != nil {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: endorsementBlock, Bytes: s.endorsement})...)
+	}
+	return text, nil
 }
 
-// Key returns the signer's public key, or zero if the signer has no key.
+// Key returns the signer's public key, or zero if the signer has no key. For an endorsed ticket, it returns the wire.EndorsedName.
 func (s Signer) Key() Key {
 	if s.private == nil {
 		return Key{}
 	}
-	return Key(s.private[ed25519.SeedSize:])
+	return wire.EndorsedName(Key(s.private[ed25519.SeedSize:]), s.endorsement)
 }
 
 // Private returns the private key, for use in a handshake. It returns nil if the signer has no key.

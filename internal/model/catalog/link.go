@@ -46,7 +46,7 @@ func wholeInvite(text string) (string, bool) {
 		joined := "k" + strings.Join(pieces[:count+1], "")
 		for _, emphasis := range []string{"", "_", "__"} {
 			invite, fits := strings.CutSuffix(joined, emphasis)
-			if _, whole := checkedBody(strings.TrimPrefix(invite, invitePrefix)); fits && whole {
+			if _, whole := checkedBody(invite); fits && whole {
 				return invite, true
 			}
 		}

@@ -2,10 +2,13 @@ package catalog
 
 import (
 	"bytes"
+	"compress/flate"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 
 	"github.com/secure-systems-lab/go-securesystemslib/dsse"
 )
@@ -113,4 +116,29 @@ func withPayload(e dsse.Envelope, payload []byte) []byte {
 	e.Payload = base64.StdEncoding.EncodeToString(payload)
 	envelope, _ := json.Marshal(e) // An envelope has only strings.
 	return envelope
+}
+
+// Pack returns an envelope in fewer bytes, or nil if it cannot. That is the envelope without its payload, a
+// new line, and the payload, compressed with DEFLATE.
+func Pack(envelope []byte) []byte {
+	e, payload, err := openEnvelope(envelope)
+	if err != nil || !bytes.Equal(withPayload(e, payload), envelope) {
+		return nil
+	}
+	var packed bytes.Buffer
+	w, _ := flate.NewWriter(&packed, flate.DefaultCompression) // The level is valid, and a buffer takes every write.
+	_, _ = w.Write(append(append(withPayload(e, nil), '\n'), payload...))
+	_ = w.Close()
+	return packed.Bytes()
+}
+
+// Unpack returns the envelope that Pack was given. It must be verified like any other.
+func Unpack(packed []byte) ([]byte, error) {
+	raw, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), MaxBytes))
+	head, payload, _ := bytes.Cut(raw, []byte("\n"))
+	e, _, headErr := openEnvelope(head)
+	if err := errors.Join(err, headErr); err != nil {
+		return nil, fmt.Errorf("the packed catalogue is malformed: %w", err)
+	}
+	return withPayload(e, payload), nil
 }

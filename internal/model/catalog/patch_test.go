@@ -57,3 +57,17 @@ func FuzzPatch(f *testing.F) {
 		Patch(from, to)
 	})
 }
+
+func FuzzUnpack(f *testing.F) {
+	f.Add([]byte("{\n}"))
+	f.Add(Pack(withPayload(dsse.Envelope{}, make([]byte, 2*MaxBytes))))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		envelope := withPayload(dsse.Envelope{}, data)
+		if got, err := Unpack(Pack(envelope)); len(envelope) <= MaxBytes && (err != nil || !bytes.Equal(got, envelope)) {
+			t.Errorf("unpacking gives %v, or another envelope", err)
+		}
+		if got, _ := Unpack(data); len(got) > 2*MaxBytes {
+			t.Errorf("%d bytes unpack to %d", len(data), len(got))
+		}
+	})
+}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -11,15 +12,19 @@ func (c Catalog) All() []Model { return slices.Concat(c.Models, c.Staged) }
 
 // IsReleased reports whether the catalogue offers a version of a model to chatters.
 func (c Catalog) IsReleased(id manifest.ModelID) bool {
-	return slices.ContainsFunc(c.Models, hasID(id))
+	_, found := find(c.Models, hasID(id))
+	return found
 }
 
 // IsStaged reports whether a version of a model is waiting for its release.
-func (c Catalog) IsStaged(id manifest.ModelID) bool { return slices.ContainsFunc(c.Staged, hasID(id)) }
+func (c Catalog) IsStaged(id manifest.ModelID) bool {
+	_, found := find(c.Staged, hasID(id))
+	return found
+}
 
 // StagedNamed finds a staged model by name.
 func (c Catalog) StagedNamed(name string) (Model, bool) {
-	return find(c.Staged, func(m Model) bool { return m.Name == name })
+	return find(c.Staged, func(m *Model) bool { return m.Name == name })
 }
 
 // ManifestKey returns the name by which one node asks another for a model's manifest. A staged model is asked for by its hash,
@@ -36,7 +41,10 @@ func (c Catalog) WithManifestKey(key string) (Model, bool) {
 	if m, ok := c.Named(key); ok {
 		return m, true
 	}
-	return find(c.All(), func(m Model) bool { return hashKey(m) == key })
+	var h manifest.Hash
+	_ = h.UnmarshalText([]byte(strings.TrimPrefix(key, "@"))) // Any other key gives a hash that is not listed.
+	m, _ := c.Model(h.ModelID())
+	return m, m.Name != "" && hashKey(m) == key
 }
 
 // hashKey returns a key that is no model's name, since names cannot have an @.

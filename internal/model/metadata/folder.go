@@ -28,6 +28,10 @@ const (
 	removedSuffix = ".removed"
 )
 
+// maxSpareProofBytes is the longest catalogue that is copied into a listed manifest's spare file. Those copies would otherwise grow with
+// the square of the number of models. A longer catalogue has only its own two files, until the manifest is retired.
+const maxSpareProofBytes = 64 << 10
+
 // A folder saves a Store's state on disk. It remembers which files it has written, so that it
 // writes each only once.
 type folder struct {
@@ -83,8 +87,8 @@ func (f *folder) load(root catalog.Key) (*state, error) {
 	for _, entry := range s.catalog.All() {
 		if m, ok := f.loadManifest(entry.Manifest); ok {
 			s.models = append(s.models, m)
-		} else if r, ok := f.loadSpare(entry.Manifest, root); ok {
-			s.models = append(s.models, r.Manifest)
+		} else if m, ok := f.loadSpareManifest(entry.Manifest); ok {
+			s.models = append(s.models, m)
 		}
 	}
 	f.recover(s)
@@ -192,7 +196,10 @@ func (f *folder) save(s *state) error {
 		}
 	}
 	// A restart needs no spare file, so a failure to write one is ignored. The next save tries again.
-	for _, r := range s.withProofs() {
+	for i, r := range s.withProofs() {
+		if isListed := i < len(s.models); isListed && len(s.envelope) > maxSpareProofBytes {
+			r.envelope = nil
+		}
 		_ = f.saveSpare(r, s.catalog.Root)
 	}
 	if s.envelope != nil {
@@ -204,7 +211,9 @@ func (f *folder) save(s *state) error {
 // saveSpare writes a manifest's spare file, unless there is a sound one.
 func (f *folder) saveSpare(r Retired, root catalog.Key) error {
 	name := spareFile(r.Hash())
-	if !f.saved[name] {
+	if !f.saved[name] && r.envelope == nil {
+		_, f.saved[name] = f.loadSpareManifest(r.Hash())
+	} else if !f.saved[name] {
 		_, f.saved[name] = f.loadSpare(r.Hash(), root)
 	}
 	return f.writeOnce(name, r.spare)

@@ -34,6 +34,8 @@ var (
 // Store holds a node's verified catalogue and manifests. It is safe for concurrent use, and reading
 // it takes no lock.
 type Store struct {
+	Profiles Profiles
+
 	invite  catalog.Invite
 	current atomic.Pointer[state]
 	// opened is the catalogue that the folder had when it was opened.
@@ -88,6 +90,8 @@ func open(f folder, invite catalog.Invite) (*Store, error) {
 	l.newest.Store(&invite)
 	l.ownReplaced.Store(new([]*manifest.Manifest))
 	l.loadRivals(s.catalog)
+	l.Profiles.store = l
+	l.Profiles.load(s.catalog)
 	l.suspended.Store(new([]manifest.ModelID))
 	l.SetUnenrolled(nil)
 	l.markTheft(s.catalog.Charter, nil)
@@ -123,6 +127,7 @@ func (l *Store) Offer(envelope []byte, manifests ...*manifest.Manifest) (changed
 	next := old.next(c, slices.Clone(envelope), slices.Concat(manifests, old.unreleased)...)
 	next.staged = l.folder.stagedIn(envelope, c.Root)
 	l.folder.recover(next)
+	l.Profiles.load(c)
 	for _, m := range old.models {
 		if !lists(c, m.Hash()) { // From now on nobody will serve this manifest, so both of its files must be sound.
 			l.folder.markDamagedManifest(m)

@@ -207,6 +207,14 @@ func (f *folder) loadSpare(h manifest.Hash, root catalog.Key) (Retired, bool) {
 	return r, err == nil
 }
 
+// loadSpareManifest returns the manifest in a spare file, whether or not that proves it.
+func (f *folder) loadSpareManifest(h manifest.Hash) (*manifest.Manifest, bool) {
+	var spare retirement
+	_ = json.Unmarshal(f.read(spareFile(h)), &spare) // A damaged file has no manifest with that hash.
+	m, err := manifest.Parse(spare.Raw, h)
+	return m, err == nil
+}
+
 // loadRecord reads a retirement record or a spare file, and reports whether it proves that the
 // operator listed the manifest h. It leaves the result's Manifest nil.
 func (f *folder) loadRecord(name string, h manifest.Hash, root catalog.Key) (r Retired, raw []byte, proven bool) {

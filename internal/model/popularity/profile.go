@@ -2,7 +2,7 @@
 // chatted.
 //
 // The operator makes a Profile when publishing, from sample chats or from an importance matrix, and
-// includes it in the signed catalogue. A profile is only advice: a wrong one costs time, but can
+// signs its digest into the catalogue. A profile is only advice: a wrong one costs time, but can
 // never change a reply.
 package popularity
 
@@ -46,7 +46,7 @@ func NewProfile(sliceCount int, chats [][]int) Profile {
 // Exists reports whether p is a real profile, and not the zero value.
 func (p Profile) Exists() bool { return p.Chats > 0 }
 
-// Encode returns the profile as a catalogue carries it: one byte for Chats and one for each slice, compressed with DEFLATE.
+// Encode returns the profile as nodes pass it on: one byte for Chats and one for each slice, compressed with DEFLATE.
 func (p Profile) Encode() []byte {
 	var encoded bytes.Buffer
 	// Errors can be ignored here, because the compression level is valid and writing to a buffer

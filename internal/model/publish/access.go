@@ -111,12 +111,12 @@ func (f *Folder) NamedInvite(name string) (catalog.Invite, error) {
 	invite := c.Invite()
 	if name == PublicInvite {
 		invite, err = f.publicInvite(c)
-	} else if invite.Ticket, err = f.loadTicket(name); err != nil || !slices.Contains(c.Invites, invite.Ticket.Key()) {
+	} else if invite.Ticket, err = f.loadTicket(name); err != nil || !c.Lists(invite.Ticket.Key()) {
 		return f.updateInvite(name, func(*draft, catalog.Key) error { return nil })
 	}
 	key := invite.Ticket.Key()
 	revokes := func(theirs verifiedCopy) bool {
-		return slices.Contains(theirs.Revoked, key) || (theirs.Closed && key == catalog.Key{})
+		return theirs.Revokes(key) || (theirs.Closed && key == catalog.Key{})
 	}
 	if err == nil && slices.ContainsFunc(withoutRetired(c, aheadOf(c, f.copiesAndSpare())), revokes) {
 		return invite, fmt.Errorf("%w, and one of them revokes the invite named %q; `kestrel catch-up --dry-run` shows them", ErrBehind, name)
@@ -169,10 +169,13 @@ func (f *Folder) Unenrol(name string, members ...wire.Member) error {
 		if err != nil {
 			return err
 		}
-		if !slices.Contains(d.Enrolled, key) {
+		if !slices.Contains(d.Enrolled, d.EntryOf(key)) {
 			return fmt.Errorf("the invite %v is not enrolled", key)
 		}
 		d.numberRevocations()
+		if d.Lists(key) {
+			d.Invites = union(d.Invites, key) // With an entry of its own, an invite is no longer enrolled with its batch.
+		}
 		d.Enrolled = without(d.Enrolled, key)
 		for _, m := range members {
 			if m.Invite == key {
@@ -211,7 +214,7 @@ func (f *Folder) Revoke(name string) error {
 			return d.close()
 		}
 		d.revoke(key)
-		if _, named := f.InviteNames()[key]; !named && !catalog.IsInvite(name) {
+		if _, isBatch := d.Batches[key]; name == key.String() && !isBatch && f.InviteNames()[key] == "" {
 			d.Access = d.WithDonorRevoked(key)
 			d.precautions.RevokedDonors = union(d.precautions.RevokedDonors, key)
 		}
@@ -264,7 +267,9 @@ func (d *draft) forgetOldRevocations() {
 	for _, key := range d.Revoked {
 		// With no enrolled invite on the list, every donor would count.
 		isLastEnrolled := len(d.Enrolled) == 1 && d.Enrolled[0] == key
-		if len(forgotten) < excess && !isLastEnrolled {
+		// A batch's tickets are known to be revoked only by its entry, and one that has left it would count as part of it again.
+		ofABatch := d.Batches[key] > 0 || slices.Contains(d.Invites, wire.BatchOf(key))
+		if len(forgotten) < excess && !isLastEnrolled && !ofABatch {
 			forgotten = append(forgotten, key)
 			d.Enrolled = without(d.Enrolled, key)
 		}
@@ -283,7 +288,9 @@ func (d *draft) forgetOldRevocations() {
 func (d *draft) revokeAll() {
 	d.revoke(without(d.Invites, d.PublicTicket)...)
 	for _, key := range d.folder.tickets() {
-		d.revoke(key)
+		if !d.Revokes(key) {
+			d.revoke(key)
+		}
 	}
 	d.folder.removeDamagedTickets()
 	d.after = append(d.after, func() error { return d.folder.freeNames(d.Catalog) })
@@ -318,10 +325,15 @@ func (f *Folder) FreeRevokedNames() error {
 
 // freeNames deletes the tickets of the invites that c does not honour, so that their names can be used again.
 func (f *Folder) freeNames(c catalog.Catalog) (err error) {
+	freed := false
 	for name, key := range f.tickets() {
 		if !isRenewed(name) && !c.Honours(key) {
-			err = errors.Join(err, removeIfThere(f.ticketPath(name)))
+			err = errors.Join(err, os.Remove(f.ticketPath(name)))
+			freed = true
 		}
+	}
+	if freed {
+		err = errors.Join(err, durable.SyncDir(f.path(invitesDir)))
 	}
 	return err
 }
@@ -331,9 +343,13 @@ func isRenewed(name string) bool { return name == OperatorInvite || name == Shar
 
 // admit lists the invite with a name, and returns its ticket. It makes one if the name has none.
 func (d *draft) admit(name string) (catalog.Signer, error) {
+	return d.admitWith(name, catalog.NewSigner)
+}
+
+func (d *draft) admitWith(name string, newTicket func() catalog.Signer) (catalog.Signer, error) {
 	f := d.folder
 	ticket, err := f.loadTicket(name)
-	revoked := err == nil && slices.Contains(d.Revoked, ticket.Key())
+	revoked := err == nil && d.Revokes(ticket.Key())
 	_, namesKey := d.inviteWithKey(name)
 	switch {
 	case namesKey:
@@ -346,12 +362,19 @@ func (d *draft) admit(name string) (catalog.Signer, error) {
 		d.before = append(d.before, func() error { return f.saveNextTicket(name, ticket) })
 		d.after = append(d.after, func() error { return f.finishRenewals(d.Catalog) })
 	case errors.Is(err, fs.ErrNotExist):
-		ticket = catalog.NewSigner()
+		ticket = newTicket()
 		d.before = append(d.before, func() error { return f.saveTicket(name, ticket) })
 	case err != nil:
 		return ticket, err
 	}
-	d.Invites = union(d.Invites, ticket.Key())
+	key := ticket.Key()
+	if batch := catalog.Key(wire.BatchOf(key)); ticket.Endorsement() != nil && (err != nil || !d.parent.Lists(key)) {
+		if d.Batches == nil {
+			d.Batches = make(map[catalog.Key]int)
+		}
+		d.Batches[batch]++
+	}
+	d.Invites = union(d.Invites, d.EntryOf(key))
 	return ticket, nil
 }
 
@@ -379,6 +402,10 @@ func (d *draft) findInvite(text string) (catalog.Key, error) {
 }
 
 func (d *draft) inviteWithKey(text string) (catalog.Key, bool) {
+	var whole catalog.Key
+	if whole.UnmarshalText([]byte(text)) == nil {
+		return whole, d.Lists(whole) || d.Revokes(whole) // An invite of a batch has no entry in which to look the rest up.
+	}
 	if len(text) != len(catalog.Key{}.String()) {
 		return catalog.Key{}, false
 	}
@@ -399,6 +426,8 @@ type InviteState struct {
 	// Nameless means that the folder lacks the invite's ticket, as when it was made after the backup
 	// from which the folder was restored.
 	Nameless bool `json:"nameless,omitempty"`
+	// Batch is the number of invites that the key in Name stands for, if that is a batch's.
+	Batch int `json:"batch,omitempty"`
 }
 
 // Invites lists the invites: the public one, then the others by name, and then those whose names are lost.
@@ -409,16 +438,20 @@ func (f *Folder) Invites() ([]InviteState, error) {
 	}
 	states := []InviteState{{Name: PublicInvite, Revoked: !c.HasPublicInvite()}}
 	state := func(name string, key catalog.Key) InviteState {
-		return InviteState{Name: name, Revoked: !c.Honours(key), Enrolled: slices.Contains(c.Enrolled, key)}
+		return InviteState{Name: name, Revoked: !c.Honours(key), Enrolled: slices.Contains(c.Enrolled, c.EntryOf(key))}
 	}
-	nameless := union(without(c.Invites, c.PublicTicket), c.Enrolled...)
+	named := make(map[catalog.Key]bool)
 	for name, key := range f.tickets() {
 		states = append(states, state(name, key))
-		nameless = without(nameless, key)
+		named[key] = true
 	}
-	for _, key := range nameless {
+	for _, key := range union(without(c.Invites, c.PublicTicket), c.Enrolled...) {
+		if named[key] {
+			continue
+		}
 		s := state(key.String(), key)
-		s.Nameless = true
+		s.Batch = c.Batches[key]
+		s.Nameless = s.Batch == 0
 		states = append(states, s)
 	}
 	return states, nil

@@ -48,14 +48,16 @@ const confirmedFile = "confirmed"
 
 // NoteConfirmed records that a tracker has been sure of a version.
 func (h History) NoteConfirmed(version uint64) {
-	_ = durable.WriteFile(filepath.Join(h.dir, confirmedFile), strconv.AppendUint(nil, version, 10), 0o644)
+	_ = durable.WriteFile(h.file(confirmedFile), strconv.AppendUint(nil, version, 10), 0o644)
 }
 
 // Confirmed returns what NoteConfirmed has last recorded, or zero.
 func (h History) Confirmed() uint64 {
-	text, _ := os.ReadFile(filepath.Join(h.dir, confirmedFile))
+	text, _ := os.ReadFile(h.file(confirmedFile))
 	version, _ := strconv.ParseUint(string(text), 10, 64)
 	return version
 }
 
-func (h History) path(stamp catalog.Stamp) string { return filepath.Join(h.dir, stamp.String()) }
+func (h History) path(stamp catalog.Stamp) string { return h.file(stamp.String()) }
+
+func (h History) file(name string) string { return filepath.Join(h.dir, name) }

@@ -50,7 +50,26 @@ type CaughtUp struct {
 // If the folder is merely behind, it takes the swarm's catalogue as it is. Otherwise it signs a
 // catalogue that descends from both, and has the changes that keep selects. That needs the root key if
 // both sides have a new charter, or if the folder lacks the newest signing key.
-func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
+func (f *Folder) CatchUp(keep Side, dryRun bool) (CaughtUp, error) {
+	done, err := catchUp(f, keep, dryRun, func(*draft, []byte) error { return nil })
+	if err == nil {
+		err = review(f, &done, keep, dryRun)
+	}
+	if err == nil && done.WasBehind && !dryRun {
+		// A catalogue that was taken as it is may not list the operator's invite. If the folder lacks the signing key
+		// with which to mend that, RotateKey does.
+		_ = f.WithWarnings(func(error) {}).update(func(d *draft) error {
+			if own, _ := f.loadTicket(OperatorInvite); d.HasPublicInvite() || d.Honours(own.Key()) {
+				return errUnchanged
+			}
+			return d.close()
+		})
+	}
+	return done, err
+}
+
+// catchUp calls approve just before it changes anything, with the swarm's envelope if that is to be taken as it is.
+func catchUp(f *Folder, keep Side, dryRun bool, approve func(d *draft, envelope []byte) error) (done CaughtUp, _ error) {
 	var named catalog.Stamp
 	if !slices.Contains([]Side{Unchosen, Both, Mine, Swarms}, keep) {
 		if named.UnmarshalText([]byte(keep)) != nil {
@@ -119,7 +138,13 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		case question != nil:
 			return question
 		case merelyBehind:
+			if err := approve(d, ahead[0].Envelope); err != nil {
+				return err
+			}
 			return d.adopt(ahead[0])
+		}
+		if err := approve(d, nil); err != nil {
+			return err
 		}
 		if err := d.sealJoinedCharter(ahead, keep); err != nil {
 			return err
@@ -133,16 +158,6 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		}
 		return nil
 	})
-	if err == nil && done.WasBehind && !dryRun {
-		// A catalogue that was taken as it is may not list the operator's invite. If the folder lacks the signing key
-		// with which to mend that, RotateKey does.
-		_ = f.WithWarnings(func(error) {}).update(func(d *draft) error {
-			if own, _ := f.loadTicket(OperatorInvite); d.HasPublicInvite() || d.Honours(own.Key()) {
-				return errUnchanged
-			}
-			return d.close()
-		})
-	}
 	return done, err
 }
 

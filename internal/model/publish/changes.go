@@ -61,7 +61,11 @@ func facts(c catalog.Catalog) (lines []string) {
 		say("invite %v", key)
 	}
 	for _, key := range c.Enrolled {
-		say("enrolment of invite %v", key)
+		if count, isBatch := c.Batches[key]; isBatch {
+			say("enrolment of the %d invites of batch %v", count, key)
+		} else {
+			say("enrolment of invite %v", key)
+		}
 	}
 	for _, key := range c.RevokedDonors {
 		say("revocation of %v", key)

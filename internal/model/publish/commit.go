@@ -3,6 +3,7 @@ package publish
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -39,9 +40,6 @@ type draft struct {
 	unconfirmed bool
 	released    []manifest.Hash
 	milestones  milestones
-	// endsTheft means that the draft must be signed even if the catalogue is full. The folder may be behind a thief's
-	// catalogue, and then no other command can make room.
-	endsTheft bool
 	// everConfirmed is what the function of that name returns for the parent. Only CatchUp sets it.
 	everConfirmed uint64
 	// conflicts is as in CaughtUp.
@@ -77,7 +75,7 @@ func (f *Folder) update(edit func(*draft) error) error {
 			}
 			return err
 		}
-		d.Access = d.WithNewInvites(without(d.Invites, d.parent.Invites...)...)
+		d.Access = d.WithNewInvites(slices.DeleteFunc(slices.Clone(d.Invites), d.parent.Lists)...)
 		if d.confirmed || d.restored == (catalog.Stamp{}) {
 			d.precautions = precautions{}
 			d.unconfirmed = false
@@ -89,10 +87,13 @@ func (f *Folder) update(edit func(*draft) error) error {
 		if !retiresOne {
 			d.renewDiscard()
 		}
-		return nil
+		return d.checkRoom()
 	})
 	if err == nil && someRefuse {
 		f.warn(ErrRetiredKey)
+	}
+	if _, _, pending := f.history().unreviewed(); err == nil && pending {
+		f.warn(ErrUnreviewed)
 	}
 	return err
 }
@@ -108,7 +109,8 @@ func (f *Folder) restrict(edit func(*draft) error) error {
 // renewDiscard carries the parent's discard on, for as long as the draft's ancestors reach back to it. Beyond that, a donor could
 // take the draft in place of a catalogue that it does not descend from, whose models the operator has never discarded.
 func (d *draft) renewDiscard() {
-	if d.parent.DiscardsRetired() && d.Ancestors[0].Version <= d.milestones.Discarded {
+	_, unreviewed, _ := d.folder.history().unreviewed() // Nobody has asked this folder for a discard that came with those changes.
+	if d.parent.DiscardsRetired() && max(d.Ancestors[0].Version, unreviewed.Version+1) <= d.milestones.Discarded {
 		d.DiscardIn = d.Version
 	}
 }
@@ -186,45 +188,22 @@ func (d *draft) sign() (_ []byte, err error) {
 			return nil, err
 		}
 	}
-	signed, err := d.Sign(signer)
-	// The record of old versions must not keep a full catalogue from taking a ban.
-	if errors.Is(err, catalog.ErrTooLong) && len(d.MoreAncestors) > 0 {
-		d.MoreAncestors = nil
-		signed, err = d.Sign(signer)
-	}
-	for errors.Is(err, catalog.ErrTooLong) && len(d.Retired) > 0 {
-		d.Retired = d.Retired[(len(d.Retired)+1)/2:]
-		signed, err = d.Sign(signer)
-	}
-	if d.endsTheft && errors.Is(err, catalog.ErrTooLong) {
-		d.after = append(d.after, func() error {
-			d.folder.warn(errMadeRoom)
-			return nil
-		})
-		for errors.Is(err, catalog.ErrTooLong) && d.makeRoom() {
-			signed, err = d.Sign(signer)
-		}
-	}
-	return signed, err
+	return d.Sign(signer)
 }
 
-var errMadeRoom = errors.New("the catalogue was full, so some models have lost their usage profile or their description; `kestrel publish` and `kestrel describe` bring those back")
+// maxModelBytes limits the models' entries together, so that a catalogue always has room for every ban, and for the answer to a theft.
+const maxModelBytes = catalog.MaxBytes * 3 / 8
 
-// makeRoom drops one thing that the swarm can do without, and reports whether there was any.
-func (d *draft) makeRoom() bool {
-	for _, m := range slices.Backward(d.All()) {
-		if d.Profiles[m.Manifest] != nil {
-			delete(d.Profiles, m.Manifest)
-			return true
-		}
+// checkRoom returns an error if the draft has made the models' entries longer than maxModelBytes.
+func (d *draft) checkRoom() error {
+	size := func(c catalog.Catalog) int {
+		text, _ := json.Marshal(c.All()) // An entry has only texts and numbers.
+		return len(text)
 	}
-	for i, m := range slices.Backward(d.Models) {
-		if m.Description != "" {
-			d.Models[i].Description = ""
-			return true
-		}
+	if now := size(d.Catalog); now > maxModelBytes && now > size(d.parent) {
+		return errors.New("the catalogue has no room for more models or longer descriptions; withdraw some models first")
 	}
-	return false
+	return nil
 }
 
 // save makes the signed draft the folder's catalogue.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strings"
 	"sync"
 
@@ -13,6 +14,16 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+)
+
+const (
+	// maxSinglyEnrolled is how many enrolled invites get entries of their own, which programs of protocol 14 understand too. Later
+	// ones are made in batches, so that the catalogue stops growing.
+	maxSinglyEnrolled = 256
+	// batchFile, among the tickets, holds the key of the latest batch.
+	batchFile = "batch.key"
+	// maxNames is the most donors that one command enrols.
+	maxNames = 200_000
 )
 
 // Enrol returns the invite with a name, as NamedInvite does, and marks the one donor that uses it
@@ -31,19 +42,27 @@ func (f *Folder) EnrolAll(names []string) (invites []catalog.Invite, _ error) {
 	const ticketWriters = 32
 	err := f.update(func(d *draft) error {
 		d.numberRevocations()
+		newTicket := catalog.NewSigner
+		if len(d.Enrolled)+len(names) > maxSinglyEnrolled || len(d.Batches) > 0 {
+			batch := sync.OnceValue(d.openBatch)
+			newTicket = func() catalog.Signer { return batch().Endorse() }
+		}
 		for _, name := range names {
 			if err := checkDonorName(name); err != nil {
 				return err
 			}
-			ticket, err := d.admit(name)
+			ticket, err := d.admitWith(name, newTicket)
 			if err != nil {
 				return err
 			}
 			invite := d.Invite()
 			invite.Ticket = ticket
 			invites = append(invites, invite)
-			d.Enrolled = union(d.Enrolled, ticket.Key())
-			d.precautions.Enrolled = union(d.precautions.Enrolled, ticket.Key())
+			if d.parent.Lists(ticket.Key()) && !d.parent.IsEnrolled(ticket.Key()) {
+				d.Invites = union(d.Invites, ticket.Key()) // The rest of its batch stays as it is.
+			}
+			d.Enrolled = union(d.Enrolled, d.EntryOf(ticket.Key()))
+			d.precautions.Enrolled = union(d.precautions.Enrolled, d.EntryOf(ticket.Key()))
 		}
 		d.TrustsEveryone = false
 		d.precautions.Distrusts = true
@@ -59,6 +78,18 @@ func (f *Folder) EnrolAll(names []string) (invites []catalog.Invite, _ error) {
 		return nil
 	})
 	return invites, err
+}
+
+// openBatch returns the key that is to endorse new enrolled invites. It is the last one, unless that is lost, no longer enrolled,
+// or older than some donor's revocation, which a new invite must lift.
+func (d *draft) openBatch() catalog.Signer {
+	path := filepath.Join(d.folder.dir, invitesDir, batchFile)
+	if last, err := loadKey(path); err == nil && d.IsEnrolled(last.AsBatch()) && d.ReadmitsAll(last.AsBatch()) {
+		return last
+	}
+	batch := catalog.NewSigner()
+	d.after = append(d.after, func() error { return errors.Join(removeIfThere(path), saveKey(path, batch)) })
+	return batch
 }
 
 // numberRevocations gives a generation to the donors that an earlier build has revoked, before the enrolled keys change.
@@ -80,7 +111,7 @@ func checkDonorName(name string) error {
 
 // ReadDonorNames reads a text with one name on each line, in UTF-8 or UTF-16. It skips empty lines, and whatever follows a #.
 func ReadDonorNames(text io.Reader) (names []string, _ error) {
-	const maxBytes = 4 << 20
+	const maxBytes = 16 << 20
 	decoded, err := io.ReadAll(io.LimitReader(transform.NewReader(text, unicode.BOMOverride(transform.Nop)), maxBytes))
 	if err != nil || len(decoded) == maxBytes {
 		return nil, cmp.Or(err, errNoNames)
@@ -97,8 +128,8 @@ func ReadDonorNames(text io.Reader) (names []string, _ error) {
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		case lineOf[name] > 0:
 			return nil, fmt.Errorf("lines %d and %d both name %s, but each donor needs an invite of its own", lineOf[name], line, name)
-		case len(names) == catalog.MaxInvites:
-			return nil, fmt.Errorf("it has more names than the %d invites that a swarm can have", catalog.MaxInvites)
+		case len(names) == maxNames:
+			return nil, fmt.Errorf("it has more than %d names; enrol them in parts", maxNames)
 		}
 		lineOf[name] = line
 		names = append(names, name)

@@ -1,6 +1,8 @@
 package publish
 
 import (
+	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -24,19 +26,137 @@ func TestDonorNamesAreReadAsPeopleSaveThem(t *testing.T) {
 	}
 }
 
-func TestAFullEnrolmentLeavesRoomForEveryBan(t *testing.T) {
+func TestAFullCatalogueHasRoomForEveryBanAndForATheft(t *testing.T) {
 	f := newFolder(t)
-	model := publishTiny(t, f, "m", 1)
+	addModels := func(count int) error {
+		return f.update(func(d *draft) error {
+			for range count {
+				name := fmt.Sprint("m", len(d.Models))
+				d.Models = append(d.Models, catalog.Model{Name: name, Manifest: manifest.Sum([]byte(name)), About: catalog.About{Description: strings.Repeat("x", 230)}})
+			}
+			return nil
+		})
+	}
+	for count := catalog.MaxModels / 2; count > 0; count /= 2 {
+		_ = addModels(count)
+	}
+	if err := addModels(1); err == nil || !strings.Contains(err.Error(), "no room") {
+		t.Fatalf("one more model: %v", err)
+	}
 	check(t, f.update(func(d *draft) error {
-		for i := len(d.Invites); i < catalog.MaxInvites; i++ {
+		for i := range catalog.MaxInvites - 1 {
 			d.Invites = append(d.Invites, catalog.Key{1, byte(i), byte(i >> 8)})
 		}
 		d.Enrolled = d.Invites
-		d.Profiles = map[manifest.Hash][]byte{model: make([]byte, catalog.MaxProfileBytes)}
 		for i := range catalog.MaxBans {
 			d.BannedPeers = append(d.BannedPeers, wire.PeerID{2, byte(i), byte(i >> 8)})
 			d.BannedNetworks = append(d.BannedNetworks, netip.PrefixFrom(netip.AddrFrom16([16]byte{0x20, 1, 0xd, 0xb8, byte(i), byte(i >> 8)}), 48))
 		}
 		return nil
 	}))
+	full := must(f.Catalog())
+	check(t, f.RotateStolenKey(), f.ReplaceNodesAndInvites(NodeKeys{Tracker: wire.PeerID{1}}, NodeKeys{wire.PeerID{2}, wire.PeerID{3}}))
+	if !slices.Equal(must(f.Catalog()).Models, full.Models) {
+		t.Error("the answer to a theft has changed the models")
+	}
+}
+
+// enrolBatch enrols so many donors that they make a batch. Their names are d0, d1 and so on.
+func enrolBatch(f *Folder) []catalog.Invite {
+	var names []string
+	for i := range maxSinglyEnrolled + 1 {
+		names = append(names, fmt.Sprint("d", i))
+	}
+	return must(f.EnrolAll(names))
+}
+
+// wantStanding checks that a catalogue admits and counts an invite, as it was printed and parsed again, or does not.
+func wantStanding(t *testing.T, f *Folder, invite catalog.Invite, admitted, enrolled bool) {
+	t.Helper()
+	c := must(f.Catalog())
+	ticket := must(catalog.ParseInvite(invite.Link("swarm.example:4100"))).Ticket.Key()
+	counts, listed := c.Enrolment()[ticket]
+	if !listed {
+		counts = c.Enrolment()[wire.BatchOf(ticket)]
+	}
+	if c.Honours(ticket) != admitted || c.IsEnrolled(ticket) != enrolled || counts != enrolled {
+		t.Errorf("admitted: %t, enrolled: %t, and %t for a tracker; want %t and %t", c.Honours(ticket), c.IsEnrolled(ticket), counts, admitted, enrolled)
+	}
+}
+
+func TestEachInviteOfABatchIsRemovedAndRevokedByItself(t *testing.T) {
+	f := newPublicFolder(t)
+	invites := enrolBatch(f)
+	late := must(f.Enrol("late"))
+	if c := must(f.Catalog()); len(c.Invites) != 2 || len(c.Enrolled) != 1 || c.EnrolledInvites() != len(invites)+1 {
+		t.Fatalf("%d entries for invites, %d enrolled ones, and they count as %d", len(c.Invites), len(c.Enrolled), c.EnrolledInvites())
+	}
+	wholeKey := string(must(invites[4].Ticket.Key().MarshalText()))
+	check(t, f.Unenrol("d1"), f.Revoke("d2"), f.Unenrol("d3"), f.Revoke(wholeKey))
+	must(f.Enrol("d3"))
+	if again := must(f.NamedInvite("d0")); again.String() != invites[0].String() {
+		t.Error("an invite was printed differently the second time")
+	}
+	if _, err := f.Enrol("d2"); !errors.Is(err, ErrRevoked) {
+		t.Errorf("enrolling a revoked invite: %v", err)
+	}
+	for i, want := range [][2]bool{{true, true}, {true, false}, {false, false}, {true, true}, {false, false}} {
+		wantStanding(t, f, invites[i], want[0], want[1])
+	}
+	wantStanding(t, f, late, true, true)
+	wantStanding(t, f, catalog.Invite{Ticket: catalog.NewSigner().Endorse()}, false, false)
+	if got := must(f.Catalog()).EnrolledInvites(); got != len(invites)+1-3 {
+		t.Errorf("%d are enrolled", got)
+	}
+}
+
+func TestEnrollingOneInviteAgainLeavesItsBatchRemoved(t *testing.T) {
+	f := newPublicFolder(t)
+	invites := enrolBatch(f)
+	check(t, f.Unenrol(must(f.Catalog()).Enrolled[0].String()))
+	must(f.Enrol("d0"))
+	wantStanding(t, f, must(f.Enrol("late")), true, true)
+	wantStanding(t, f, invites[0], true, true)
+	wantStanding(t, f, invites[1], true, false)
+}
+
+func TestAJoinKeepsWhatEachSideHasDoneToABatch(t *testing.T) {
+	swarm := newPublicFolder(t)
+	invites := enrolBatch(swarm)
+	restored := backUp(t, swarm)
+	check(t, swarm.Revoke("d0"), restored.Unenrol("d1"))
+	theirs := must(swarm.Enrol("theirs"))
+	ours := must(restored.Enrol("ours"))
+	must(hearing(restored, swarm).CatchUp(Both, false))
+	wantStanding(t, restored, invites[0], false, false)
+	wantStanding(t, restored, invites[1], true, false)
+	wantStanding(t, restored, theirs, true, true)
+	wantStanding(t, restored, ours, true, true)
+	if got := must(restored.Catalog()).EnrolledInvites(); got != len(invites) {
+		t.Errorf("%d are enrolled, want %d", got, len(invites))
+	}
+}
+
+func TestTheRemedyForAStolenFolderEndsItsBatch(t *testing.T) {
+	f := newPublicFolder(t)
+	invites := enrolBatch(f)
+	minted := must(backUp(t, f).Enrol("thief"))
+	check(t, f.RotateStolenKey(), f.ReplaceNodesAndInvites(NodeKeys{Tracker: wire.PeerID{1}}, NodeKeys{wire.PeerID{2}, wire.PeerID{3}}))
+	wantStanding(t, f, enrolBatch(f)[0], true, true)
+	wantStanding(t, f, invites[0], false, false)
+	wantStanding(t, f, minted, false, false)
+	if revoked := must(f.Catalog()).Revoked; len(revoked) != 1 {
+		t.Errorf("%d keys are listed as revoked", len(revoked))
+	}
+}
+
+func TestOnlyALaterInviteOfABatchLetsARevokedDonorIn(t *testing.T) {
+	f := newPublicFolder(t)
+	donor := wire.PeerID{9}
+	earlier := enrolBatch(f)
+	check(t, f.Vouch(donor), f.Revoke(vouchName(donor)), f.Unenrol("d1"))
+	must(f.Enrol("d1"))
+	if later := must(f.Enrol("later")); admits(f, donor, earlier[0]) || admits(f, donor, earlier[1]) || !admits(f, donor, later) {
+		t.Error("an earlier invite lets the donor in, or the later one does not")
+	}
 }

@@ -8,10 +8,12 @@
 //	signing-KEY.pem          the signing key, needed only to change the catalogue
 //	root.pem                 the root key, until the operator moves it somewhere safer
 //	invites/NAME.pem         the ticket of each invite
+//	invites/batch.key        the key that endorses the enrolled invites of a large swarm
 //	names.json               what each model's name has stood for, and which texts came from its file
 //	history/STAMP            the catalogues that this one descends from, for CatchUp
 //	models/HASH.manifest     a model's manifest
 //	models/HASH.chunks       the hashes of all its chunks, slice after slice
+//	models/HASH.profile      its usage profile
 //	models/HASH.files        where its GGUF files are; the files themselves are never copied
 //
 // A model that is published from a web server has only its manifest here. A retired version keeps its records for a while.
@@ -28,6 +30,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -142,7 +145,7 @@ func (d *draft) list(entry catalog.Model, profile popularity.Profile) {
 	d.describe(&entry)
 	entry.NameReusedIn = d.nameReusedIn(entry)
 	d.takeBackWithdrawal(entry)
-	d.replace(entry, profile, func() {
+	d.replace(&entry, profile, func() {
 		d.unlist(entry.Name)
 		if d.IsStaged(entry.ID()) {
 			d.unstage(entry.Name)
@@ -159,19 +162,19 @@ func (d *draft) list(entry catalog.Model, profile popularity.Profile) {
 
 // replace calls remove to take out of the draft whatever an entry replaces, and then sets the entry's profile. Without a new
 // profile, the same model keeps the one that it has.
-func (d *draft) replace(entry catalog.Model, profile popularity.Profile, remove func()) {
+func (d *draft) replace(entry *catalog.Model, profile popularity.Profile, remove func()) {
+	listed, _ := d.Model(entry.ID())
+	entry.Profile = listed.Profile
 	encoded := d.Profiles[entry.Manifest]
 	if profile.Exists() {
 		encoded = profile.Encode()
 	}
 	remove()
-	if encoded == nil {
-		return
+	if encoded != nil {
+		entry.Profile = catalog.ProfileDigest(encoded)
+		path := d.folder.modelPath(entry.Manifest, profileSuffix)
+		d.before = append(d.before, func() error { return durable.WriteFile(path, encoded, 0o644) })
 	}
-	if d.Profiles == nil {
-		d.Profiles = make(map[manifest.Hash][]byte)
-	}
-	d.Profiles[entry.Manifest] = encoded
 }
 
 // nameReusedIn returns the NameReusedIn of an entry that is about to be listed. To publish the very model that was withdrawn

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 
@@ -55,7 +54,7 @@ func (f *Folder) milestonesUpTo(current catalog.Catalog) milestones {
 }
 
 func (f *Folder) savedProvenance() (p provenance, readable bool) {
-	text, _ := os.ReadFile(filepath.Join(f.dir, historyDir, provenanceFile))
+	text, _ := os.ReadFile(f.history().file(provenanceFile))
 	err := json.Unmarshal(text, &p)
 	return p, err == nil
 }
@@ -103,7 +102,7 @@ func (f *Folder) noteSaved(p provenance) {
 	p.SavedNs = f.catalogChangedNs()
 	text, _ := json.Marshal(p)
 	_ = durable.Mkdir(f.path(historyDir), 0o755)
-	_ = os.WriteFile(filepath.Join(f.dir, historyDir, provenanceFile), text, 0o644)
+	_ = os.WriteFile(f.history().file(provenanceFile), text, 0o644)
 }
 
 func (f *Folder) catalogChangedNs() int64 {

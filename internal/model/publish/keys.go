@@ -135,6 +135,10 @@ func (f *Folder) RotateStolenKey() error {
 			return fmt.Errorf("nothing was changed, because %s has changes that %s lacks, and they would be undone. "+
 				"If they are yours, copy the first over the second, and otherwise delete the first. Then run this command again", f.path(spareFile), catalogFile)
 		}
+		if err := f.history().checkUnreviewedAreRecent(); err != nil {
+			return err
+		}
+		d.undoUnreviewed()
 		charter := d.charterAfterTheft(copies)
 		if len(d.parent.Thefts) == 0 {
 			// 82c33128 listed a donor's revoked id only among the other keys, which after a theft no longer shuts it out.
@@ -142,7 +146,6 @@ func (f *Folder) RotateStolenKey() error {
 			d.RevokedDonors = union(d.RevokedDonors, without(d.Enrolled, append(named, d.ValidEnrolled()...)...)...)
 		}
 		d.restored = catalog.Stamp{}
-		d.endsTheft = true
 		return d.recharterWithNewKey(charter)
 	})
 }
@@ -166,7 +169,6 @@ func (f *Folder) ReplaceNodesAndInvites(stolen, fresh NodeKeys) error {
 		d.removeSeeds(d.Seeds...)
 		d.addSeed(fresh.Seed, addr)
 		d.revokeAll()
-		d.endsTheft = true
 		d.banStolen(stolen.Tracker, stolen.Seed)
 		return d.recharter(charter)
 	})
@@ -196,7 +198,7 @@ func (d *draft) charterAfterTheft(copies []Copy) catalog.Charter {
 	}
 	next.Epoch++
 	var genuine []manifest.Hash
-	for _, m := range c.All() {
+	for _, m := range d.All() {
 		genuine = append(genuine, m.Manifest)
 	}
 	// The epoch covers every earlier key. The keys are named too, for nodes that do not know that field.

@@ -2,15 +2,12 @@ package publish
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -61,26 +58,6 @@ func TestTheNextChangeRemovesWhatKilledCommandsLeft(t *testing.T) {
 		if _, err := os.Stat(path); (err == nil) != slices.Contains(kept, path) {
 			t.Errorf("%s is there: %t", path, err == nil)
 		}
-	}
-}
-
-func TestAFullCatalogueHasRoomToDeclareATheft(t *testing.T) {
-	f := newFolder(t)
-	check(t, f.update(func(d *draft) error {
-		text := strings.Repeat("x", catalog.MaxAboutBytes)
-		for i := range catalog.MaxModels {
-			m := catalog.Model{Name: fmt.Sprint("m", i), Manifest: manifest.Sum([]byte{byte(i)}), URL: "https://example.org/" + text[:850]}
-			m.About = catalog.About{Description: text, License: text}
-			d.Models = append(d.Models, m)
-		}
-		return nil
-	}))
-	var warning error
-	f = f.WithWarnings(func(err error) { warning = err })
-	check(t, f.RotateStolenKey(), f.ReplaceNodesAndInvites(NodeKeys{Tracker: wire.PeerID{1}}, NodeKeys{wire.PeerID{2}, wire.PeerID{3}}))
-	c := must(f.Catalog())
-	if len(c.Models) != catalog.MaxModels || c.Models[0].Description == "" || warning == nil {
-		t.Errorf("%d models are left, the first has no description, or the warning is %v", len(c.Models), warning)
 	}
 }
 

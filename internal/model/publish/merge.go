@@ -70,6 +70,10 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c.Revoked = mergeSets(base.Revoked, ours.Revoked, theirs.Revoked)
 	c.Invites = without(mergeSets(base.Invites, ours.Invites, theirs.Invites), c.Revoked...)
 	c.Enrolled = mergeSets(base.Enrolled, ours.Enrolled, theirs.Enrolled)
+	c.Batches = maps.Collect(maps.All(theirs.Batches))
+	for batch, count := range ours.Batches {
+		c.Batches[batch] = max(count, count+theirs.Batches[batch]-base.Batches[batch], theirs.Batches[batch])
+	}
 	if theirs.TrustsEveryone == base.TrustsEveryone {
 		c.TrustsEveryone = ours.TrustsEveryone
 	}
@@ -78,25 +82,28 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	maps.DeleteFunc(c.SeedAddrs, func(id wire.PeerID, _ string) bool { return !slices.Contains(c.Seeds, id) })
 
 	c.Retired = mergeRetired(base, ours, theirs)
-	models := mergeMaps(weightsByName(base), weightsByName(ours), weightsByName(theirs))
+	own := weightsByName(ours)
+	other := weightsByName(theirs)
+	models := mergeMaps(weightsByName(base), own, other)
 	c.Models = nil
 	c.Profiles = make(map[manifest.Hash][]byte)
 	for _, name := range slices.Sorted(maps.Keys(models)) {
 		// If the other side has withdrawn or cancelled the version that wins, its own takes that one's place.
-		candidates := []catalog.Model{models[name], weightsByName(theirs)[name], weightsByName(ours)[name]}
+		candidates := []catalog.Model{models[name], other[name], own[name]}
 		i := slices.IndexFunc(candidates, func(m catalog.Model) bool { return m.Name == name && !c.Withdraws(m.Manifest) })
 		if i < 0 {
 			continue
 		}
 		m := candidates[i]
 		mergeTexts(&m, base, ours, theirs)
-		m.URL = mergeURL(m, base, ours, theirs)
+		m.URL = mergeDetail(m, base, ours, theirs, func(m catalog.Model) string { return m.URL })
+		m.Profile = mergeDetail(m, base, ours, theirs, func(m catalog.Model) string { return m.Profile })
 		c.Models = append(c.Models, m)
 	}
 	c.Staged = mergeStaged(base, ours, theirs, c)
 	for _, m := range c.All() {
 		for _, from := range []catalog.Catalog{ours, theirs} {
-			if profile := from.Profiles[m.Manifest]; profile != nil && c.ProfileBytes()+len(profile) <= catalog.MaxProfileBytes {
+			if profile := from.Profiles[m.Manifest]; profile != nil {
 				c.Profiles[m.Manifest] = profile
 			}
 		}
@@ -127,19 +134,19 @@ func mergeMaps[K, V comparable](base, ours, theirs map[K]V) map[K]V {
 	return merged
 }
 
-// mergeURL returns the web address of a version of a model that at least one side lists.
-func mergeURL(m catalog.Model, base, ours, theirs catalog.Catalog) string {
+// mergeDetail returns the web address or the profile of a version of a model that at least one side lists.
+func mergeDetail(m catalog.Model, base, ours, theirs catalog.Catalog, detail func(catalog.Model) string) string {
 	was, _ := base.Model(m.ID())
 	own, _ := ours.Model(m.ID())
 	other, _ := theirs.Model(m.ID())
-	theyKeptIt := other.Manifest == was.Manifest && other.URL == was.URL
+	theyKeptIt := other.Manifest == was.Manifest && detail(other) == detail(was)
 	if own.Manifest == m.Manifest && (other.Manifest != m.Manifest || theyKeptIt) {
-		return own.URL
+		return detail(own)
 	}
-	return other.URL
+	return detail(other)
 }
 
-// weightsByName returns a catalogue's models without their descriptions and web addresses, so that a change to one of those
+// weightsByName returns a catalogue's models without their descriptions, web addresses and profiles, so that a change to one of those
 // cannot outweigh a replacement or a withdrawal.
 func weightsByName(c catalog.Catalog) map[string]catalog.Model {
 	models := make(map[string]catalog.Model)
@@ -147,6 +154,7 @@ func weightsByName(c catalog.Catalog) map[string]catalog.Model {
 		m.About = catalog.About{}
 		overrideTexts(&m, catalog.About{})
 		m.URL = ""
+		m.Profile = ""
 		models[m.Name] = m
 	}
 	return models

@@ -23,7 +23,7 @@ func (f *Folder) forgetRecords(was, now catalog.Catalog) {
 	}
 	needed := slices.Concat(manifestsOf(now.All()), announced, retired)
 	for _, h := range without(append(manifestsOf(was.All()), retiredVersions(was)...), needed...) {
-		for _, suffix := range []string{manifestSuffix, chunksSuffix, filesSuffix} {
+		for _, suffix := range []string{manifestSuffix, chunksSuffix, filesSuffix, profileSuffix} {
 			_ = os.Remove(f.modelPath(h, suffix))
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -85,12 +84,12 @@ func (f *Folder) setAnnounced(versions []manifest.Hash) error {
 		return nil
 	}
 	text, _ := json.Marshal(versions) // Hashes always marshal.
-	return errors.Join(durable.Mkdir(f.path(historyDir), 0o755), durable.WriteFile(filepath.Join(f.dir, historyDir, announcedFile), text, 0o644))
+	return errors.Join(durable.Mkdir(f.path(historyDir), 0o755), durable.WriteFile(f.history().file(announcedFile), text, 0o644))
 }
 
 // announced returns what announcedFile lists.
 func (f *Folder) announced() (versions []manifest.Hash) {
-	text, _ := os.ReadFile(filepath.Join(f.dir, historyDir, announcedFile))
+	text, _ := os.ReadFile(f.history().file(announcedFile))
 	_ = json.Unmarshal(text, &versions) // Without the record, the nodes' catalogues decide.
 	return versions
 }

@@ -20,6 +20,7 @@ const (
 	manifestSuffix = ".manifest"
 	chunksSuffix   = ".chunks"
 	filesSuffix    = ".files"
+	profileSuffix  = ".profile"
 
 	// pollInterval is how often a seed checks the catalogue's file for changes. Polling works on
 	// every system and on network file systems, and it costs little, because only seeds do it.
@@ -35,6 +36,8 @@ type Source struct {
 	// Paths are the model's GGUF files. The File of a manifest.Extent is an index into them. A
 	// model on a web server has no paths.
 	Paths []string
+	// Profile is the model's encoded usage profile, or nil.
+	Profile []byte
 
 	chunksPath string
 	offsets    []int64
@@ -65,10 +68,11 @@ func (f *Folder) source(entry catalog.Model) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
+	profile, _ := os.ReadFile(f.modelPath(h, profileSuffix)) // A model can do without.
 	if entry.URL != "" {
-		return &Source{Manifest: m}, nil
+		return &Source{Manifest: m, Profile: profile}, nil
 	}
-	s := &Source{Manifest: m, chunksPath: f.modelPath(h, chunksSuffix), offsets: hashOffsets(m.Layout)}
+	s := &Source{Manifest: m, Profile: profile, chunksPath: f.modelPath(h, chunksSuffix), offsets: hashOffsets(m.Layout)}
 	// Reading the last slice's hashes shows that their file is there, and is whole.
 	if _, err := s.ChunkHashes(m.Len() - 1); err != nil {
 		return nil, err

@@ -24,7 +24,7 @@ func (d *draft) publish(entry catalog.Model, metadata gguf.Metadata, profile pop
 	}
 	earlier, _ := d.StagedNamed(entry.Name)
 	overrideTexts(&entry, markedTexts(earlier))
-	d.replace(entry, profile, func() { d.unstage(entry.Name) })
+	d.replace(&entry, profile, func() { d.unstage(entry.Name) })
 	d.Staged = append(d.Staged, entry)
 	return nil
 }

@@ -20,6 +20,7 @@ import (
 //	2 bytes   the oldest version that it can work with
 //	32 bytes  with a named invite, the public half of its ticket
 //	64 bytes  the ticket's signature of the node's id, so that the secret is never shown
+//	96 bytes  for an invite in a batch, its endorsement (see wire.Endorse)
 //
 // Version 1 had no such extension.
 const (
@@ -52,12 +53,12 @@ func (e *VersionError) Error() string {
 		wire.Version, e.Oldest)
 }
 
-// extensionFor returns the extension for a node's certificate. The ticket may be nil.
-func extensionFor(id wire.PeerID, ticket ed25519.PrivateKey) pkix.Extension {
+// extensionFor returns the extension for a node's certificate. The ticket and its endorsement may be nil.
+func extensionFor(id wire.PeerID, ticket ed25519.PrivateKey, endorsement []byte) pkix.Extension {
 	value := binary.BigEndian.AppendUint16(nil, wire.Version)
 	value = binary.BigEndian.AppendUint16(value, wire.OldestVersion)
 	if ticket != nil {
-		value = slices.Concat(value, ticket[ed25519.SeedSize:], ed25519.Sign(ticket, passFor(id)))
+		value = slices.Concat(value, ticket[ed25519.SeedSize:], ed25519.Sign(ticket, passFor(id)), endorsement)
 	}
 	return pkix.Extension{Id: extensionID(), Value: value}
 }
@@ -94,6 +95,12 @@ func certified(chain []*x509.Certificate) (credentials, error) {
 		c.ticket = Ticket(pass)
 		if !ed25519.Verify(c.ticket[:], passFor(c.id), pass[len(c.ticket):passBytes]) {
 			return c, errors.New("the peer's certificate names an invite, but does not prove that the peer holds that invite")
+		}
+		if endorsement := pass[passBytes:]; len(endorsement) >= wire.EndorsementBytes {
+			if !wire.Endorses(endorsement[:wire.EndorsementBytes], c.ticket) {
+				return c, errors.New("the peer's certificate says that its invite is one of a batch, but that batch has not endorsed it")
+			}
+			c.ticket = wire.EndorsedName(c.ticket, endorsement)
 		}
 	}
 	return c, nil

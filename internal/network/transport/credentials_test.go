@@ -35,7 +35,7 @@ func TestCertificatesThatAreRefused(t *testing.T) {
 	}{
 		"the first version":         {nil, "the other machine's kestrel is too old"},
 		"a much later one":          {[]byte{0, 99, 0, 98}, "this kestrel is too old"},
-		"somebody else's invite":    {extensionFor(idOf(newKey()), newKey()).Value, "does not prove that the peer holds that invite"},
+		"somebody else's invite":    {extensionFor(idOf(newKey()), newKey(), nil).Value, "does not prove that the peer holds that invite"},
 		"a later one that suits us": {[]byte{0, 99, 0, wire.Version, 7, 7}, ""},
 	} {
 		key := newKey()
@@ -53,9 +53,23 @@ func TestCertificatesThatAreRefused(t *testing.T) {
 	}
 }
 
+func TestOnlyItsOwnEndorsementPutsATicketInABatch(t *testing.T) {
+	key, ticket, batch := newKey(), newKey(), newKey()
+	shown := func(endorsement []byte) (credentials, error) {
+		return certified([]*x509.Certificate{{PublicKey: key.Public(), Extensions: []pkix.Extension{extensionFor(idOf(key), ticket, endorsement)}}})
+	}
+	own := wire.Endorse(batch, idOf(ticket))
+	if c, err := shown(own); err != nil || c.ticket != wire.EndorsedName(idOf(ticket), own) {
+		t.Errorf("its own endorsement gives %x and %v", c.ticket, err)
+	}
+	if _, err := shown(wire.Endorse(batch, idOf(newKey()))); err == nil {
+		t.Error("another ticket's endorsement was taken")
+	}
+}
+
 func FuzzCertified(f *testing.F) {
 	key := newKey()
-	f.Add(extensionFor(idOf(newKey()), newKey()).Value)
+	f.Add(extensionFor(idOf(newKey()), newKey(), nil).Value)
 	f.Fuzz(func(t *testing.T, value []byte) {
 		c, err := certified([]*x509.Certificate{{PublicKey: key.Public(), Extensions: []pkix.Extension{{Id: extensionID(), Value: value}}}})
 		if err == nil && c.id != idOf(key) {

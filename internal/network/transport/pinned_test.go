@@ -17,7 +17,7 @@ func TestTheCertificatesExtensionIsPinned(t *testing.T) {
 	// The first line is the ticket's public key.
 	const pass = "3b6a27bcceb6a42d62a3a8d02a6f0d73653215771de243a63ac048a18b59da29" +
 		"6fadc631808bf290e7d18452ed122ecf2951cda097bff1666f00682e6dccfe5b8c93dcba1130d88e9252ab01844e7b2c0fd86bd5e45ab1e525c7fa1fca0c0303"
-	extension := extensionFor(wire.PeerID{1}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	extension := extensionFor(wire.PeerID{1}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), nil)
 	want := fmt.Sprintf("1.3.6.1.3.4100 %04x%04x%s", wire.Version, wire.OldestVersion, pass)
 	if got := fmt.Sprintf("%v %x", extension.Id, extension.Value); got != want {
 		t.Errorf("got %s, want %s", got, want)

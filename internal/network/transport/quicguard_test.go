@@ -21,7 +21,7 @@ func withLongCertificate(t *testing.T, uris int) *Sockets {
 	t.Helper()
 	key := newKey()
 	names, _ := asn1.Marshal(asn1.RawValue{Tag: asn1.TagSequence, IsCompound: true, Bytes: bytes.Repeat([]byte{0x86, 0}, uris)})
-	long := x509.Certificate{ExtraExtensions: []pkix.Extension{extensionFor(idOf(key), nil), {Id: asn1.ObjectIdentifier{2, 5, 29, 17}, Value: names}}}
+	long := x509.Certificate{ExtraExtensions: []pkix.Extension{extensionFor(idOf(key), nil, nil), {Id: asn1.ObjectIdentifier{2, 5, 29, 17}, Value: names}}}
 	der, err := x509.CreateCertificate(rand.Reader, &long, &long, key.Public(), key)
 	if err != nil {
 		t.Fatal(err)

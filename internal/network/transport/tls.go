@@ -54,8 +54,8 @@ func (c *handshakeConn) Read(b []byte) (int, error) {
 // A node's certificate holds its own key, and TLS 1.3 makes each end sign the
 // handshake with the key in its certificate. That is the whole proof of identity:
 // no name, date or issuer is looked at. credentials.go says what else is in it.
-func newTLSConfig(key, ticket ed25519.PrivateKey) (*tls.Config, error) {
-	blank := x509.Certificate{ExtraExtensions: []pkix.Extension{extensionFor(idOf(key), ticket)}}
+func newTLSConfig(key, ticket ed25519.PrivateKey, endorsement []byte) (*tls.Config, error) {
+	blank := x509.Certificate{ExtraExtensions: []pkix.Extension{extensionFor(idOf(key), ticket, endorsement)}}
 	cert, err := x509.CreateCertificate(rand.Reader, &blank, &blank, key.Public(), key)
 	if err != nil {
 		return nil, err

@@ -185,7 +185,7 @@ func (f *fetcher) hotSet(ctx context.Context, m *manifest.Manifest) []int {
 	if err != nil || f.cfg.Private {
 		demand = nil
 		// A profile that cannot be decoded counts as empty.
-		profile, _ := popularity.Decode(f.cfg.Metadata.Catalog().Profiles[m.Hash()], m.Len())
+		profile, _ := popularity.Decode(f.cfg.Metadata.Profiles.Of(m.ID()), m.Len())
 		for i, chats := range profile.Uses {
 			if chats > 0 {
 				hot = append(hot, i)

@@ -74,7 +74,7 @@ func (c *Client) TakeManifest(source wire.PeerID, m *wire.Manifest) {
 		return
 	}
 	_, had := c.metadata.Model(manifest.Sum(m.Raw).ModelID())
-	switch added, err := c.metadata.Add(m.Raw); {
+	switch added, err := c.metadata.Profiles.Take(m); {
 	case errors.Is(err, metadata.ErrNotSaved):
 		c.log.Warn("a manifest will have to be fetched again after a restart", "model", added.Name(), "error", err)
 	case err != nil:
@@ -201,8 +201,9 @@ func (c *Client) arrivingBytes() (bytes int) {
 func (c *Client) maxManifestBytes(name string) int {
 	const bytesPerSlice = 64
 	const otherBytes = 128 << 10
+	const packedCatalogBytes = 1 << 20
 	if entry, listed := c.metadata.Catalog().Named(name); listed {
 		return otherBytes + bytesPerSlice*entry.Slices
 	}
-	return wire.MaxCatalogBytes
+	return packedCatalogBytes
 }

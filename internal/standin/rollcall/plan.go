@@ -77,11 +77,7 @@ func groupsOf(models []*manifest.Manifest) (groups [][]*manifest.Manifest) {
 // indexOf returns a tracker's index of some donors. It does not depend on their order.
 func indexOf(signed catalog.Catalog, models []*manifest.Manifest, donors []counted) *index.Index {
 	x := index.New(rand.New(rand.NewPCG(0, 0)))
-	enrolment := make(index.Enrolment)
-	for _, ticket := range signed.Enrolled {
-		enrolment[index.Invite(ticket)] = signed.Honours(ticket)
-	}
-	x.SetEnrolment(enrolment)
+	x.SetEnrolment(index.NewEnrolment(signed.Enrolment()))
 	var layouts []index.Layout
 	for _, m := range models {
 		layouts = append(layouts, m)

@@ -114,7 +114,9 @@ type Model struct {
 	reached []votes
 	// profile is the operator's sample of chats, which is included in reached and in each slice's votes.
 	profile popularity.Profile
-	demand  demandList
+	// encodedProfile is what SetEncodedProfile was last given.
+	encodedProfile []byte
+	demand         demandList
 	// usedAt is when a chat last used a slice of the model that it had not used before.
 	usedAt time.Time
 }

@@ -148,7 +148,24 @@ func (pool *Pool) EvictionFailedAt() time.Time { return pool.evictionFailedAt }
 type Invite [32]byte
 
 // Enrolment has an entry for each invite that the operator has enrolled, which is false if the invite is revoked.
+// One entry may stand for a whole batch of invites.
 type Enrolment map[Invite]bool
+
+// NewEnrolment returns the Enrolment that a catalogue's entries make.
+func NewEnrolment[Key ~[32]byte](entries map[Key]bool) Enrolment {
+	enrolment := make(Enrolment, len(entries))
+	for key, counts := range entries {
+		enrolment[Invite(key)] = counts
+	}
+	return enrolment
+}
+
+func (e Enrolment) counts(invite Invite) bool {
+	if counts, listed := e[invite]; listed {
+		return counts
+	}
+	return e[wire.BatchOf(invite)]
+}
 
 // SetEnrolment sets the invites whose donors' copies count from now on. If there
 // are none, every established donor's copies count.
@@ -168,7 +185,7 @@ func (x *Index) SetEnrolment(enrolment Enrolment) {
 // SetInvite records the named invite that p proved in its handshake.
 func (x *Index) SetInvite(p *Peer, invite Invite) {
 	p.invite = invite
-	p.enrolled = x.enrolment[x.credential(p)]
+	p.enrolled = x.enrolment.counts(x.credential(p))
 	x.recount(p)
 }
 

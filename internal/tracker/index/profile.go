@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/popularity"
@@ -14,6 +15,17 @@ func (m *Model) SetProfile(p popularity.Profile) {
 	m.profile = p
 	m.tallyProfile(+1)
 	m.demand.refreshedAt = time.Time{}
+}
+
+// SetEncodedProfile is like SetProfile, but costs little if the profile is the one that it was last given.
+func (m *Model) SetEncodedProfile(encoded []byte) error {
+	if bytes.Equal(encoded, m.encodedProfile) {
+		return nil
+	}
+	m.encodedProfile = encoded
+	p, err := popularity.Decode(encoded, len(m.Slices))
+	m.SetProfile(p)
+	return err
 }
 
 // tallyProfile adds the profile's votes to the counts, or with a sign of -1 takes them off.

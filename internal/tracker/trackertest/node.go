@@ -75,7 +75,7 @@ func (n *Node) listen() {
 	var err error
 	n.edge = &edge{cutFrom: n.CutFrom}
 	n.Host, err = network.New(network.Config{
-		Key: n.key, Ticket: n.Ticket.Private(), Role: n.role, Listen: n.Listen, Edge: n.edge,
+		Key: n.key, Ticket: n.Ticket.Private(), Endorsement: n.Ticket.Endorsement(), Role: n.role, Listen: n.Listen, Edge: n.edge,
 	})
 	n.swarm.must(err)
 	host, _, _ := net.SplitHostPort(n.Listen)
@@ -150,7 +150,7 @@ func (n *Node) openHoldings(ctx context.Context) store.Reader {
 			}
 			var sources []store.Source
 			for _, source := range snapshot.Sources {
-				if _, err := meta.Add(source.Manifest.Raw()); err != nil {
+				if _, err := meta.Profiles.Take(&wire.Manifest{Raw: source.Manifest.Raw(), Profile: source.Profile}); err != nil {
 					return err
 				}
 				if len(source.Paths) == 0 { // The model is on a web server.

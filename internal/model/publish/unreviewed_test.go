@@ -1,0 +1,96 @@
+package publish
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// followedFolder returns a restored folder that has taken a replacement, a ban, the lifting of another, a seed and a discard.
+func followedFolder(t *testing.T) (f *Folder, before, after catalog.Catalog) {
+	swarm := newPublicFolder(t)
+	publishTiny(t, swarm, "m", 1)
+	check(t, swarm.Ban(nil, networks("10.0.0.0/8")))
+	f = backUp(t, swarm)
+	before = must(f.Catalog())
+	publishTiny(t, swarm, "m", 2)
+	check(t, swarm.Lift(nil, networks("10.0.0.0/8")))
+	must(FollowSwarm(hearing(f, swarm), before.Seeds[0]))
+	check(t, swarm.Ban(nil, networks("11.0.0.0/8")), swarm.ListSeed(wire.PeerID{8}, wire.PeerID{}, "other.example:1"), swarm.DiscardRetired())
+	must(FollowSwarm(hearing(f, swarm), before.Seeds[0]))
+	if after = must(f.Catalog()); after.Stamp() != must(swarm.Catalog()).Stamp() {
+		t.Fatal("the restored folder has not taken the swarm's catalogue")
+	}
+	return f, before, after
+}
+
+func TestChangesThatWereTakenUnseenAreUndoneAsAThiefs(t *testing.T) {
+	for name, undo := range map[string]func(*Folder) error{
+		"theft": (*Folder).RotateStolenKey,
+		"mine":  func(f *Folder) error { _, err := f.CatchUp(Mine, false); return err },
+	} {
+		f, before, after := followedFolder(t)
+		var warning error
+		check(t, f.WithWarnings(func(err error) { warning = err }).Ban(nil, networks("12.0.0.0/8")))
+		if !errors.Is(warning, ErrUnreviewed) || must(f.Catalog()).DiscardsRetired() {
+			t.Errorf("%s: a change has renewed the discard, or warns of %v", name, warning)
+		}
+		check(t, undo(f))
+		c := must(f.Catalog())
+		if !slices.Equal(c.Models, before.Models) || !slices.Equal(c.Seeds, before.Seeds) || !slices.Equal(c.BannedNetworks, networks("12.0.0.0/8", "10.0.0.0/8")) {
+			t.Errorf("%s: the changes since the backup are %q", name, changes(before, c))
+		}
+		if name == "theft" && !c.Disowns(versionOf(after, "m"), after.Key, after.Version) {
+			t.Error("the version that was taken unseen counts as genuine")
+		}
+	}
+}
+
+func TestChangesThatTheOperatorHasAcceptedOutlastATheft(t *testing.T) {
+	f, before, after := followedFolder(t)
+	longAgo := time.Now().Add(-reviewTime - time.Hour)
+	check(t, os.Chtimes(f.history().file(beforeFile), longAgo, longAgo))
+	if err := f.RotateStolenKey(); !errors.Is(err, ErrUnreviewed) {
+		t.Fatalf("a theft, long after the changes were taken: %v", err)
+	}
+	for _, dryRun := range []bool{true, false} {
+		if done := must(f.CatchUp(Unchosen, dryRun)); !slices.Equal(done.Folder, changes(before, after)) {
+			t.Errorf("catching up shows %q", done.Folder)
+		}
+	}
+	check(t, f.RotateStolenKey())
+	if c := must(f.Catalog()); !slices.Equal(c.Models, after.Models) || !slices.Equal(c.BannedNetworks, after.BannedNetworks) {
+		t.Errorf("the theft has changed %q", changes(after, c))
+	}
+}
+
+func TestAFolderTakesNothingByItselfWhereThereIsAQuestion(t *testing.T) {
+	ban := func(f *Folder) error { return f.Ban(nil, networks("10.0.0.0/8")) }
+	for name, change := range map[string]func(original, copied *Folder, seed wire.PeerID) error{
+		"not restored": func(_, copied *Folder, _ wire.PeerID) error { return ban(copied) },
+		"both changed": func(original, copied *Folder, _ wire.PeerID) error { return errors.Join(ban(original), ban(copied)) },
+		"a theft":      func(original, _ *Folder, _ wire.PeerID) error { return original.RotateStolenKey() },
+		"seed moved": func(original, _ *Folder, seed wire.PeerID) error {
+			return original.ListSeed(seed, seed, "other.example:1")
+		},
+		"seed replaced": func(original, _ *Folder, seed wire.PeerID) error { return original.ListSeed(wire.PeerID{8}, seed, "") },
+	} {
+		swarm := newPublicFolder(t)
+		f := backUp(t, swarm)
+		seed := must(f.Catalog()).Seeds[0]
+		check(t, change(swarm, f, seed))
+		if name == "not restored" {
+			f, swarm = swarm, f
+		}
+		was := must(f.Catalog()).Stamp()
+		_, _ = FollowSwarm(hearing(f, swarm), seed)
+		if must(f.Catalog()).Stamp() != was || !errors.Is(hearing(f, swarm).CheckCurrent(), ErrBehind) {
+			t.Errorf("%s: the folder has changed, or no longer counts as behind", name)
+		}
+	}
+}
