@@ -261,7 +261,7 @@ func TestAReceiptGoesAloneOnlyWhileAsksStand(t *testing.T) {
 	}
 }
 
-func TestTheLastChunksAreAskedOfTwoSourcesUntilOneAnswers(t *testing.T) {
+func TestLateChunksAreMovedAndEitherSourceMayAnswer(t *testing.T) {
 	l := newLone()
 	ref := manifest.Ref{Index: 1}
 	idle := wire.PeerID{2}
@@ -276,18 +276,19 @@ func TestTheLastChunksAreAskedOfTwoSourcesUntilOneAnswers(t *testing.T) {
 		l.pass(61 * time.Millisecond)
 	}
 
-	w := l.download.wants.byRef[ref]
-	both := l.byID[other].owes(w).Intersect(l.byID[idle].owes(w))
-	if both.Empty() {
-		t.Fatal("no chunk was asked of both sources")
+	if len(l.byID[idle].asks) == 0 {
+		t.Fatal("no chunk was moved to the idle source")
 	}
-	l.Arrived(idle, ref, both, 0, true)
-	if still := l.byID[other].owes(w).Intersect(both); !still.Empty() {
-		t.Errorf("the slower source is still asked for %v", still)
+	moved := l.byID[idle].asks[0].chunks
+	l.Arrived(other, ref, moved, 0, true)
+	for _, a := range l.byID[idle].asks {
+		if still := a.chunks.Intersect(moved); !still.Empty() {
+			t.Errorf("the second source is still asked for %v", still)
+		}
 	}
-	l.Arrived(other, ref, both, 0, true)
+	l.Arrived(idle, ref, moved, 0, true)
 	if l.hungUp {
-		t.Error("the slower source was dropped for an answer that was already on its way")
+		t.Error("a source was dropped for an answer that was already on its way")
 	}
 }
 

@@ -1,106 +1,190 @@
 package schedule
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// hedger keeps a slow source from holding a slice up. It moves late asks to quicker sources,
-// and in the endgame asks two sources for the same chunk.
+// hedger keeps a slow source from holding a slice up. It moves the chunk that is expected last to the source that could deliver it
+// soonest, again and again, for as long as that gains enough. A moved chunk may be under way already, and so come twice.
+// Nothing is gained once the chunks are expected no later than the downlink could bring them.
 type hedger struct {
 	*state
 	download *downloader
+	// backlogs is the memory that moves reuses.
+	backlogs []backlog
 }
 
-// overdue is a request for chunks whose lateness is delaying its slice.
-type overdue struct {
-	ask
-	from *neighbour
-	// etaS is how much longer the source is expected to take over the ask.
-	etaS float64
-	// minGainS is how much sooner another source must be able to deliver for the ask to be moved there.
-	minGainS float64
+// backlog is a source's lane, with the chunks that may be taken away from it.
+type backlog struct {
+	lane
+	// asks lists those chunks in the order in which the source will send them.
+	asks []ask
+	// lastS is how soon the source will have sent the last of them.
+	lastS float64
 }
 
-// hedge moves the chunks that would hold a want up to quicker sources. A moved chunk may arrive twice,
-// which costs nothing only while the downlink is idle. On a full downlink, a move must therefore gain much more.
+// move gives some chunks that one source owes to another.
+type move struct {
+	from, to *neighbour
+	want     *want
+	chunks   manifest.ChunkSet
+}
+
+// hedge moves first the awaited chunks that are late, and then all others.
 func (h *hedger) hedge() {
 	d := h.download
-	if d.link.overCap(wire.ClassDemand) {
-		return
-	}
-	for _, o := range h.overdueAsks() {
-		if covered := o.chunks.Intersect(o.want.askedTwice); !covered.Empty() && d.isOverdue(o.from, o.want) {
-			d.penalizeSilence(o.from, o.want)
-			d.cancelAt(o.from, o.want, covered)
-			continue
+	for _, class := range []wire.Class{wire.ClassDemand, wire.ClassExtra} {
+		for _, m := range h.moves(class) {
+			d.penalizeSilence(m.from, m.want)
+			d.cancelAt(m.from, m.want, m.chunks)
+			d.ask(m.to, m.want, m.chunks)
 		}
-		to, chunks := h.findTakeover(o, o.etaS-o.minGainS)
-		if to == nil {
-			continue
-		}
-		d.penalizeSilence(o.from, o.want)
-		d.cancelAt(o.from, o.want, chunks)
-		d.ask(to, o.want, chunks)
 	}
 }
 
-// overdueAsks returns the asks that may be worth moving to another source, the latest first.
-func (h *hedger) overdueAsks() (late []overdue) {
-	d := h.download
-	awaitedGainS := h.HedgeS
-	if d.turn.hasOtherWork() || d.link.full() {
-		awaitedGainS = h.LazyHedgeS
+// moves returns the moves that gain enough, either of awaited chunks or of the others.
+func (h *hedger) moves(class wire.Class) (moves []move) {
+	clear(h.backlogs)
+	h.backlogs = h.backlogs[:0]
+	for _, n := range h.neighbours {
+		if len(n.asks) > 0 {
+			h.backlogs = append(h.backlogs, h.backlogOf(n, class))
+		}
+	}
+	soonestEndS := 0.0
+	if class == wire.ClassDemand {
+		soonestEndS = min(h.drainS(), h.StalledS)
+	}
+	if h.latest(soonestEndS) == nil {
+		return nil
 	}
 	for _, n := range h.neighbours {
-		if d.slow.limited() && d.slow.isSending(n) {
-			continue // This source is as quick as the link lets it be.
-		}
-		queuedBytes := 0.0
-		for _, a := range n.asks {
-			queuedBytes += a.want.bytes(a.chunks)
-			o := overdue{ask: a, from: n, etaS: queuedBytes/d.rate(n) + d.silenceS(n), minGainS: h.StalledS}
-			if a.want.awaited() || d.seemsDead(n) {
-				o.minGainS = awaitedGainS
-			}
-			couldGain := o.etaS > o.minGainS && h.now.since(a.at) > n.rttS+slackS
-			if couldGain && h.holdsUp(o) {
-				late = append(late, o)
-			}
+		if len(n.asks) == 0 {
+			h.backlogs = append(h.backlogs, backlog{lane: h.download.idleLane(n)})
 		}
 	}
-	slices.SortStableFunc(late, func(a, b overdue) int { return cmp.Compare(b.etaS, a.etaS) })
-	return late
-}
-
-// holdsUp reports whether an unanswered request is delaying its slice. To a node that is short of CPU every source seems slow, and
-// its cancellations come too late, so there only a slice that has stalled counts.
-func (h *hedger) holdsUp(o overdue) bool {
-	silenceS := h.download.silenceS(o.from)
-	if h.cpu.overloaded() {
-		return o.want.lastResort && silenceS > h.StalledS+h.cpu.graceS()
+	for room := h.download.link.roomUnderCap(wire.ClassDemand); room > 0; {
+		from := h.latest(soonestEndS)
+		if from == nil {
+			break
+		}
+		a := from.asks[len(from.asks)-1]
+		// Sources send an ask's chunks from the lowest up, so the highest is the least likely to be under way.
+		chunk := a.chunks.Minus(takeChunks(a.chunks, 0, a.chunks.Len()-1))
+		to := h.taker(from, a.want, chunk, soonestEndS)
+		if to == nil {
+			from.drop(a.chunks)
+			continue
+		}
+		moves = merge(moves, move{from.source, to.source, a.want, chunk})
+		from.drop(chunk)
+		to.freeS = to.nextS(a.want.chunkBytes)
+		to.asks = nil // A source that takes chunks over gives none away in the same plan.
+		room -= a.want.chunkBytes
 	}
-	// Awaited slices share one deadline. To finish one before that is not worth a duplicate that would delay other chunks.
-	duplicateDelays := h.market.crowded || h.download.link.full()
-	canFinishLater := o.want.awaited() && duplicateDelays
-	isLastPart := o.want.unasked().Empty() && !canFinishLater
-	missesDeadline := o.want.awaited() && o.etaS > h.download.due.since(h.now)
-	silent := silenceS > h.StalledS || h.download.seemsDead(o.from)
-	return isLastPart || missesDeadline || silent
+	return moves
 }
 
-// isOverdue reports whether a source's next chunk should have arrived by now.
-func (d *downloader) isOverdue(n *neighbour, w *want) bool {
-	return d.silenceS(n) > w.chunkBytes/d.rate(n)+d.HedgeS
+// backlogOf returns the backlog of a source that owes chunks.
+func (h *hedger) backlogOf(n *neighbour, class wire.Class) backlog {
+	d := h.download
+	b := backlog{lane: d.laneOf(n, class)}
+	b.lastS = b.freeS
+	justAsked := n.owedSince > h.now
+	asQuickAsTheLink := d.slow.limited() && d.slow.isSending(n)
+	canWait := class != wire.ClassDemand && b.lastS < h.StalledS && !d.seemsDead(n)
+	if justAsked || asQuickAsTheLink || canWait {
+		return b
+	}
+	// To a node that is short of CPU every source seems slow, and its cancellations come too late. It moves only what has stalled.
+	isSilent := d.silenceS(n) > h.StalledS+h.cpu.graceS()
+	for _, a := range n.asks {
+		mayMove := !h.cpu.overloaded() || (isSilent && a.want.lastResort)
+		if mayMove && a.want.awaited() == (class == wire.ClassDemand) {
+			b.asks = append(b.asks, a)
+		}
+	}
+	return b
+}
+
+// drainS returns how soon the downlink could have brought all the awaited chunks.
+func (h *hedger) drainS() float64 {
+	d := h.download
+	drainS := d.downlinkS
+	firstArrival := never
+	for _, b := range h.backlogs {
+		drainS -= b.crossedBytes / d.link.capacity()
+		firstArrival = min(firstArrival, b.source.owedSince)
+	}
+	return drainS + max(0, firstArrival.since(h.now))
+}
+
+// latest returns the backlog that is expected to end last, or nil if none ends after some time.
+func (h *hedger) latest(afterS float64) (latest *backlog) {
+	for i := range h.backlogs {
+		if b := &h.backlogs[i]; len(b.asks) > 0 && b.lastS > afterS {
+			latest = b
+			afterS = b.lastS
+		}
+	}
+	return latest
+}
+
+// taker returns the source at which a backlog's last chunk gains most, or nil if it gains enough at none.
+func (h *hedger) taker(from *backlog, w *want, chunk manifest.ChunkSet, soonestEndS float64) (best *backlog) {
+	d := h.download
+	bestS := from.lastS
+	for i := range h.backlogs {
+		b := &h.backlogs[i]
+		n := b.source
+		endS := max(b.nextS(w.chunkBytes), soonestEndS)
+		if b == from || endS >= bestS {
+			continue
+		}
+		endS += h.minGainS(from.source, n, w)
+		isAvailable := len(n.asks) < maxQueue && d.slow.admits(n) && !d.isStillSilent(n)
+		if endS < bestS && isAvailable && !d.offer(n, w).Intersect(chunk).Empty() {
+			best = b
+			bestS = endS
+		}
+	}
+	return best
+}
+
+// minGainS returns how much sooner another source must be expected to deliver a chunk, for the move to be worth its price (worth.go).
+func (h *hedger) minGainS(from, to *neighbour, w *want) float64 {
+	d := h.download
+	if !w.awaited() && !d.seemsDead(from) {
+		return h.StalledS
+	}
+	return h.ForecastErrorS + d.prefetch.price(to)/d.link.worth(h.TakeoverShare, w.chunkBytes)
+}
+
+// drop takes some chunks of its last ask off a backlog.
+func (b *backlog) drop(chunks manifest.ChunkSet) {
+	a := &b.asks[len(b.asks)-1]
+	b.lastS -= a.want.bytes(chunks) / b.rate
+	if a.chunks = a.chunks.Minus(chunks); a.chunks.Empty() {
+		b.asks = b.asks[:len(b.asks)-1]
+	}
+}
+
+// merge adds a move to a list, as part of a like one if there is any, so that the chunks can be sent in batches.
+func merge(moves []move, m move) []move {
+	for i, other := range moves {
+		if other.chunks = m.chunks; other == m {
+			moves[i].chunks = moves[i].chunks.Union(m.chunks)
+			return moves
+		}
+	}
+	return append(moves, m)
 }
 
 // penalizeSilence lowers the rate that is expected of a source whose request is being moved to another source, if its next chunk is
 // overdue.
 func (d *downloader) penalizeSilence(n *neighbour, w *want) {
-	if !d.isOverdue(n, w) {
+	if d.silenceS(n) <= w.chunkBytes/d.rate(n)+d.HedgeS {
 		return
 	}
 	// Silence counts more against a source that owes a repair. A chat's requests may wait long at an honest source, but repairs are
@@ -116,46 +200,4 @@ func (d *downloader) penalizeSilence(n *neighbour, w *want) {
 // isStillSilent reports whether a source has lately lost an ask by its silence, and has delivered nothing since.
 func (d *downloader) isStillSilent(n *neighbour) bool {
 	return n.lostAskAt > n.deliveredAt && d.now.since(n.lostAskAt) < d.StalledS
-}
-
-// findTakeover returns the source that could soonest take over a late ask, or nil if none could deliver within byS.
-// It also returns the chunks to move, which are as many as let both sources finish at the same time, or all if the late one seems dead.
-func (h *hedger) findTakeover(o overdue, byS float64) (to *neighbour, chunks manifest.ChunkSet) {
-	d := h.download
-	w := o.want
-	to, soonestS := h.soonest(w, o.chunks, byS)
-	if to == nil {
-		return nil, chunks
-	}
-	chunks = h.couldTakeOver(to, w, o.chunks)
-	if d.seemsDead(o.from) {
-		return to, chunks
-	}
-	count := min(chunks.Len(), 1+int((byS-soonestS)/w.chunkBytes/(1/d.rate(to)+1/d.rate(o.from))))
-	// Move the highest-numbered chunks of the request. Sources send a request's chunks from the lowest up, so the highest are the
-	// least likely to be on their way.
-	return to, chunks.Minus(takeChunks(chunks, 0, chunks.Len()-count))
-}
-
-// soonest returns the source that could first deliver one of the given chunks, and how soon. It returns nil if none could within byS.
-func (h *hedger) soonest(w *want, chunks manifest.ChunkSet, byS float64) (best *neighbour, bestS float64) {
-	d := h.download
-	bestS = byS
-	for _, n := range d.neighbours {
-		unavailable := d.isStillSilent(n) || len(n.asks) >= maxQueue || !d.slow.admits(n)
-		noBetter := unavailable || n.nextS >= bestS
-		if noBetter || h.couldTakeOver(n, w, chunks).Empty() {
-			continue
-		}
-		if etaS := d.etaS(n, n.ahead(w.class), w.chunkBytes); etaS < bestS {
-			best = n
-			bestS = etaS
-		}
-	}
-	return best, bestS
-}
-
-// couldTakeOver returns those of the given chunks that a source has, and has not been asked for already.
-func (h *hedger) couldTakeOver(n *neighbour, w *want, chunks manifest.ChunkSet) manifest.ChunkSet {
-	return h.download.offer(n, w).Intersect(chunks).Minus(n.owes(w))
 }

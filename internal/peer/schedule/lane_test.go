@@ -26,7 +26,7 @@ func (n *node) stopFor(index int) time.Duration {
 	return n.now.Sub(began)
 }
 
-func TestAStopIsDealtToSourcesThatAreFastAndIdle(t *testing.T) {
+func TestAStopIsAskedOfSourcesThatAreFastAndIdle(t *testing.T) {
 	n := newChatter(t)
 	n.addHolder("idle", 200)
 	n.addHolder("idle", 200)

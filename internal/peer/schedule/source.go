@@ -49,7 +49,6 @@ type source struct {
 
 	// measuredBytes divided by measuredS is the source's measured rate. Only time in which it owed chunks is counted.
 	measuredBytes, measuredS float64
-	pace                     pace
 	// moment measures the rate of the source's chunks over momentS.
 	moment rateMeter
 	// owedSince is the earliest time at which the source's next chunk could have arrived.
@@ -149,13 +148,6 @@ func (n *neighbour) owingS(now instant) float64 {
 	return max(0, now.since(n.owedSince))
 }
 
-// etaS returns how long a source should take to deliver bytes that are asked for now, when it must first send
-// the bytes in behind. A source that has been silent is expected to stay silent for as long again.
-func (d *downloader) etaS(n *neighbour, behind, bytes float64) float64 {
-	rate := d.rate(n)
-	return max(n.rttS, behind/rate+d.silenceS(n)) + bytes/rate
-}
-
 // ahead returns how many bytes a source must send before it gets to a new ask of the given class.
 func (n *neighbour) ahead(class wire.Class) (bytes float64) {
 	for _, a := range n.asks {
@@ -166,11 +158,14 @@ func (n *neighbour) ahead(class wire.Class) (bytes float64) {
 	return bytes
 }
 
-// measureRate updates a source's measured rate with bytes that took all the time since its last delivery.
+// measureRate updates a source's measured rate with bytes that took all the time since its last delivery. That is meant to be the
+// rate that it would reach with the downlink to itself. So if it has had its whole share of the downlink, it is taken at its word.
 func (d *downloader) measureRate(n *neighbour, bytes float64) {
 	elapsedS := n.owingS(d.now)
-	d.measurePace(n, bytes, elapsedS)
 	keep := math.Exp(-elapsedS / d.RateSpanS)
+	if bytes >= elapsedS*d.link.equalShare() {
+		elapsedS = min(elapsedS, bytes/d.advertisedRate(n.uplink, 0))
+	}
 	n.measuredBytes = n.measuredBytes*keep + bytes
 	n.measuredS = n.measuredS*keep + elapsedS
 	n.owedSince = d.now

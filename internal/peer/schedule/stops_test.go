@@ -79,26 +79,6 @@ func TestUrgencyIncludesTheStopsAhead(t *testing.T) {
 	}
 }
 
-func TestOnlyAReplysMissIsAskedForAtOnce(t *testing.T) {
-	for _, replying := range []bool{false, true} {
-		n := newChatter(t)
-		source := n.addHolder("alice", 200)
-		source.manner = silent // So whatever it is asked for stays in its queue.
-		source.load = 1
-		n.BeginTurn()
-		n.Prompt(model, 20)
-		if replying {
-			n.Token(model)
-		}
-		n.Want(ref(0), wire.ClassDemand)
-		n.run(time.Second, func() bool { return source.asked })
-		queue := source.link.queue
-		if len(queue) == 0 || (queue[0].Chunks == allChunks()) != replying {
-			t.Errorf("with replying = %t, the first request asks for %v", replying, queue)
-		}
-	}
-}
-
 func TestALateCrowdIsBelievedByAChatterThatWasAsLate(t *testing.T) {
 	for name, c := range map[string]struct {
 		ownWait, claim time.Duration

@@ -6,7 +6,7 @@ import "github.com/kestrel-commons/kestrel/internal/wire"
 // Both are in units of the time that the downlink needs for those bytes.
 //
 // The worth is the wait that the ask is expected to save. For a popular slice, a slice of the fill or a drafted one, that comes from
-// the chance that the engine will use it. For the endgame's second ask, it comes from how much sooner the wait would end.
+// the chance that the engine will use it. For a late chunk that is moved to another source, it comes from how much sooner the wait would end.
 // The price is the wait that the ask is expected to cause: to this node's own chat, whose chunks share the downlink with it,
 // and to other chats that need the same source. journal/guessing.md has the trials.
 

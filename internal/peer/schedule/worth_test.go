@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-func TestASecondAskMustGainMoreOnASlowerDownlink(t *testing.T) {
+func TestAMoveMustGainMoreOnASlowerDownlink(t *testing.T) {
 	for downChunksPerS, pays := range map[float64]bool{1000: true, 50: false} {
 		l := newLone()
 		ref := manifest.Ref{Index: 1}
@@ -27,11 +27,8 @@ func TestASecondAskMustGainMoreOnASlowerDownlink(t *testing.T) {
 		l.pass(150 * time.Millisecond)
 
 		d := l.download
-		second := d.idleLane(l.byID[idle])
-		first := d.busyLane(l.byID[other], loneChunkBytes)
-		first.freeS = second.nextS(loneChunkBytes) + 0.1
-		if asked := len(d.hedger.takeovers([]lane{first, second})) > 0; asked != pays {
-			t.Errorf("at %v chunks a second, it asked again to gain 0.1 s: %v", downChunksPerS, asked)
+		if moved := d.hedger.minGainS(l.byID[other], l.byID[idle], d.wants.byRef[ref]) < 0.1; moved != pays {
+			t.Errorf("at %v chunks a second, it would move a chunk to gain 0.1 s: %v", downChunksPerS, moved)
 		}
 	}
 }
