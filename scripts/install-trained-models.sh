@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Downloads three trained models for test/trained_test.go, converts them with llama.cpp's own converter, and records what
+# Downloads four trained models for test/trained_test.go, converts them with llama.cpp's own converter, and records what
 # llama-server and Python's transformers make of them. It does nothing when that is up to date.
-# It needs 8 GB of disk while it runs, and leaves 1.7 GB. A failure is only a warning, unless --strict is given.
+# It needs 8 GB of disk while it runs, and leaves 2 GB. A failure is only a warning, unless --strict is given.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

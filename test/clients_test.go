@@ -100,7 +100,7 @@ func (scripted) Chat(_ context.Context, model string, req engine.Request, out ch
 		Messages []message
 	}{Request: req}
 	for _, m := range req.Messages {
-		seen.Messages = append(seen.Messages, message(m))
+		seen.Messages = append(seen.Messages, message{m.Role, m.Content, m.Reasoning, m.Calls, m.Name, m.CallID})
 	}
 	text, _ := json.Marshal(seen)
 	return result, out.Piece(engine.Piece{Content: string(text)})

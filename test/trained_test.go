@@ -3,17 +3,24 @@
 package test
 
 import (
+	"bytes"
+	"errors"
+	"image"
+	"image/color"
+	"image/draw"
+	"image/png"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 )
 
-// TestTrainedModels publishes a mixture of experts, an embedding model and a reranker that others have trained. It compares them
-// with the whole file, llama-server and Python's transformers. scripts/install-trained-models.sh prepares them.
+// TestTrainedModels publishes a mixture of experts, an embedding model, a reranker and a model that sees, all trained by others. It compares
+// them with the whole file, llama-server and Python's transformers. scripts/install-trained-models.sh prepares them.
 func TestTrainedModels(t *testing.T) {
 	t.Parallel()
 	dir := llamatest.Trained(t, "")
@@ -23,6 +30,8 @@ func TestTrainedModels(t *testing.T) {
 	for _, name := range []string{"granite", "embedder", "reranker"} {
 		s.operator.run("publish", filepath.Join(dir, name+".gguf"), "--no-profile", "--name", name)
 	}
+	seer := []string{filepath.Join(dir, "seer.gguf"), "--mmproj", filepath.Join(dir, "mmproj-seer.gguf")}
+	s.operator.run(append([]string{"publish"}, seer...)...)
 	s.awaitCatalog()
 
 	// llama.cpp's threads spin while they wait, which a crowded machine cannot afford.
@@ -35,8 +44,19 @@ func TestTrainedModels(t *testing.T) {
 		t.Errorf("the swarm's reply is %q, and the file's %q", got, want)
 	}
 
+	red := image.NewRGBA(image.Rect(0, 0, 300, 300))
+	draw.Draw(red, image.Rect(50, 50, 250, 250), image.NewUniform(color.RGBA{R: 255, A: 255}), image.Point{}, draw.Src)
+	var file bytes.Buffer
+	picture := filepath.Join(t.TempDir(), "red.png")
+	check(t, errors.Join(png.Encode(&file, red), os.WriteFile(picture, file.Bytes(), 0o644)))
+	look := []string{"run", "--max-tokens", "8", "--image", picture}
+	want = chatter.run(slices.Concat(look, []string{"--file"}, seer, []string{"What colour is the square?"})...)
+	if got := chatter.run(append(look, "seer", "What colour is the square?")...); got != want {
+		t.Errorf("of a picture, the swarm says %q, and the file %q", got, want)
+	}
+
 	cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "clients", "bin", "python"), "trained/check.py", "-v")
-	cmd.Env = append(os.Environ(), "KESTREL_URL="+serve.URL, "EXPECTED="+filepath.Join(dir, "expected.json"))
+	cmd.Env = append(os.Environ(), "KESTREL_URL="+serve.URL, "PICTURE="+picture, "EXPECTED="+filepath.Join(dir, "expected.json"))
 	out, err := cmd.CombinedOutput()
 	t.Logf("%s", out)
 	check(t, err)

@@ -40,6 +40,8 @@ type engineFlags struct {
 	savedContexts      units.Bytes
 	keepAlive          api.KeepAlive
 	noDraft            bool
+	// projector is the model's projector, in the commands that take a model's file.
+	projector string
 }
 
 func (e *engineFlags) declare(cmd *cobra.Command) {
@@ -65,9 +67,13 @@ func (e *engineFlags) declareDir(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&e.dir, "llama-dir", "", "the `folder` of llama.cpp's libraries (default $"+libs.EnvDir+", or one in your home folder)")
 }
 
+func (e *engineFlags) declareProjector(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&e.projector, "mmproj", "", "the `GGUF` file of the projector by which the model sees pictures")
+}
+
 func (e *engineFlags) llamaConfig(log *slog.Logger) llama.Config {
 	return llama.Config{
-		ChildArgs: []string{"engine", "child"}, Log: log, KeepAlive: engine.Optional[time.Duration](e.keepAlive), SavedContextBytes: int64(e.savedContexts),
+		ChildArgs: []string{"engine", "child"}, ProjectorFile: e.projector, Log: log, KeepAlive: engine.Optional[time.Duration](e.keepAlive), SavedContextBytes: int64(e.savedContexts),
 		Settings: llama.Settings{
 			Libraries: e.dir, CPUOnly: e.gpuLayers == 0, GPULayers: max(e.gpuLayers, 0),
 			GPUExperts: engine.Optional[int]{Value: e.gpuExperts, Given: e.gpuExperts >= 0},
@@ -89,12 +95,15 @@ func newEngineCommand(env *environment) *cobra.Command {
 checks it against a hash that is built into this program. A release of Kestrel already includes llama.cpp.
 
 That version uses a GPU through Vulkan or Metal. With --cuda, install also downloads llama.cpp's backend for
-NVIDIA's CUDA (up to 200 MB). You must install the CUDA Toolkit yourself.`,
+NVIDIA's CUDA (up to 200 MB). You must install the CUDA Toolkit yourself.
+
+With --pictures, install also downloads llama.cpp's library for pictures, with micromamba. That is only for
+Linux with x86-64 so far.`,
 		Example: "  kestrel engine install\n  kestrel engine install --from archive.tgz\n  kestrel engine install --cuda 13",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			_, err := libs.Find(env.node.engine.dir)
-			nothingMissing := err == nil && what.cuda == 0
+			nothingMissing := err == nil && what.cuda == 0 && (!what.pictures || libs.CheckPictures(env.node.engine.dir) == nil)
 			if ifMissing && nothingMissing {
 				return nil
 			}
@@ -103,6 +112,8 @@ NVIDIA's CUDA (up to 200 MB). You must install the CUDA Toolkit yourself.`,
 	}
 	install.Flags().StringVar(&what.archive, "from", "", "install from this `archive`, made by npm pack, instead of downloading it")
 	install.Flags().IntVar(&what.cuda, "cuda", 0, "add the backend for this `version` of CUDA, 12 or 13")
+	install.Flags().BoolVar(&what.pictures, "pictures", false, "add the library for pictures")
+	install.MarkFlagsMutuallyExclusive("pictures", "cuda")
 	install.Flags().StringVar(&what.platform, "platform", "", "install the build for this `os/arch`, so that you can copy it to another machine")
 	install.Flags().BoolVar(&ifMissing, "if-missing", false, "do nothing if llama.cpp is already installed")
 	env.node.engine.declareDir(install)
@@ -128,8 +139,9 @@ NVIDIA's CUDA (up to 200 MB). You must install the CUDA Toolkit yourself.`,
 type engineInstall struct {
 	platform string
 	cuda     int
+	pictures bool
 	// archive is the path of a local archive to install from, instead of downloading one. It holds the CUDA backend if cuda
-	// is set, and otherwise llama.cpp's main libraries.
+	// is set, is the library itself if pictures is, and otherwise holds llama.cpp's main libraries.
 	archive string
 }
 
@@ -145,6 +157,18 @@ func installEngine(ctx context.Context, env *environment, what engineInstall) er
 	}
 	download := func(build libs.Package) error {
 		return env.whileUnpaused(ctx, func(ctx context.Context) error { return build.Install(ctx, dir) })
+	}
+	if what.pictures {
+		switch {
+		case platform != libs.PicturesPlatform:
+			return libs.ErrNoPictures
+		case !build.IsIn(dir):
+			err = download(build)
+		}
+		if err != nil {
+			return err
+		}
+		return installPictures(ctx, env, what.archive, dir)
 	}
 	if what.cuda != 0 {
 		backend, err := libs.CUDA(platform, what.cuda)
@@ -169,6 +193,19 @@ func installEngine(ctx context.Context, env *environment, what engineInstall) er
 		env.note("Kestrel has not been tested with this build of llama.cpp on real hardware. Please tell us how it goes.")
 	}
 	return nil
+}
+
+// installPictures installs the library for pictures from a file, or else downloads it.
+func installPictures(ctx context.Context, env *environment, file, dir string) (err error) {
+	if file != "" {
+		err = libs.CopyPictures(file, dir)
+	} else {
+		err = env.whileUnpaused(ctx, func(ctx context.Context) error { return libs.InstallPictures(ctx, dir) })
+	}
+	if err == nil {
+		env.note("Installed llama.cpp's library for pictures in %s.", dir)
+	}
+	return err
 }
 
 // offerEngine asks whether to install the named engine, if that is missing and a user is at the terminal. When it cannot

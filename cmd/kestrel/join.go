@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
@@ -241,7 +242,7 @@ func withModel(models []inventory.Model, doubt string, words []string, isPiped b
 		if namesModel {
 			return words, nil
 		}
-		if m.Retired == "" {
+		if m.Retired == "" && m.Facts.Purpose != gguf.Projecting {
 			listed = append(listed, m.Name)
 		}
 	}

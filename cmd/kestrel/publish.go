@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -31,6 +32,9 @@ func newPublishCommand(env *environment) *cobra.Command {
 		Long: `Publish adds a model to your swarm, replacing any model of the same name. It cuts the model into slices and
 signs their hashes. A running swarm offers a new model at once, and a new version as soon as the seed can serve
 it. The seed serves from FILE itself, so leave the file where it is. For a model in several parts, name any one.
+
+For a model that sees pictures, give its projector with --mmproj, as a file or a URL. That is published as
+NAME-mmproj, and a volunteer fetches it only when a chat first has a picture.
 
 With --staged, donors copy the model, but nobody is offered it until you run kestrel release. Any version that
 it is to replace goes on answering. It is no secret meanwhile: donors can read what they hold.
@@ -96,6 +100,9 @@ type publisher struct {
 	profile   profileFlags
 	trustHTTP bool
 	staged    bool
+	// isProjector means that the file must be a projector, and projector is the NAME@VERSION of the model's.
+	isProjector bool
+	projector   string
 }
 
 func (p *publisher) declare(env *environment, cmd *cobra.Command) {
@@ -106,10 +113,11 @@ func (p *publisher) declare(env *environment, cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&p.trustHTTP, "trust-http", false, "sign a model that comes over plain HTTP from outside this machine's own network")
 	p.profile.declare(cmd)
 	env.node.engine.declare(cmd)
+	env.node.engine.declareProjector(cmd)
 }
 
-// publish signs the model at a path or an address into the catalogue, and shows its progress.
-func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where string) (catalog.Model, error) {
+// publishOne signs the file at a path or an address into the catalogue, and shows its progress.
+func (p *publisher) publishOne(ctx context.Context, folder *publish.Folder, where string) (catalog.Model, error) {
 	env := p.env
 	status := progress.NewLine(env.stderr)
 	defer status.Clear()
@@ -130,9 +138,15 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 	var replaces string
 	was, _ := folder.Catalog() // Publishing reports a catalogue that cannot be read.
 	m, err := node.Publish(ctx, folder, where, publish.Options{
-		Name: p.name, ChunkBytes: int(p.chunk), Profiler: profiler, TrustHTTP: p.trustHTTP, Staged: p.staged,
+		Name: p.name, ChunkBytes: int(p.chunk), Profiler: profiler, TrustHTTP: p.trustHTTP, Staged: p.staged, Projector: p.projector,
 		Allow: download.Allow, Received: download.Receive,
 		Check: func(ctx context.Context, model gguf.Model) error {
+			switch err := model[0].CheckProjector(); {
+			case p.isProjector:
+				return err
+			case err == nil:
+				return errors.New("the file is a projector; give the model's main GGUF file, and this one after --mmproj")
+			}
 			// Such a model is still published, since volunteers may have a newer kestrel, and can export it for other programs.
 			if err := checkArchitecture(model); err != nil && !warned {
 				warned = true

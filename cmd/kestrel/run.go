@@ -27,6 +27,7 @@ import (
 func newRunCommand(env *environment) *cobra.Command {
 	var (
 		file, system string
+		pictures     []string
 		talk         conversation.Conversation
 	)
 	cmd := &cobra.Command{
@@ -69,6 +70,14 @@ machine with the same settings, the reply is the same, byte for byte.`,
 			talk.Status = progress.NewLine(env.stderr)
 			if system != "" {
 				talk.Request.Messages = []engine.Message{{Role: "system", Content: system}}
+			}
+			for _, path := range pictures {
+				if err := talk.Attach(path); err != nil {
+					return err
+				}
+			}
+			if env.node.engine.projector != "" && file == "" {
+				return errProjectorNeedsFile
 			}
 			if err := takes(1, math.MaxInt)(cmd, args); err != nil && file == "" {
 				return err
@@ -119,6 +128,8 @@ machine with the same settings, the reply is the same, byte for byte.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&file, "file", "", "run this full local `GGUF` file, without any swarm")
+	env.node.engine.declareProjector(cmd)
+	flags.StringArrayVar(&pictures, "image", nil, "show the model the picture in this `file`, with the first message; may be repeated")
 	flags.StringVar(&system, "system", "", "the system `message`")
 	flags.BoolVar(&talk.WaitForInput, "wait-for-input", false, "wait for piped text even if none has come after a minute")
 	flags.IntVar(&talk.Request.MaxTokens, "max-tokens", 0, "end each reply after this many tokens")

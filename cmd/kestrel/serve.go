@@ -4,32 +4,53 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/cli/localfiles"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/httpd"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
 	"github.com/kestrel-commons/kestrel/internal/httpd/web"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func newServeCommand(env *environment) *cobra.Command {
+	var files []string
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Offer the swarm's models to chat programs, and on a chat page",
 		Long: `Serve offers a chat page in your browser, and answers programs that are made for OpenAI's, Anthropic's or
 Ollama's API. It stays connected to the swarm between chats. While it runs, other kestrel commands on the same
 data folder work through it, and use its settings. If this machine has not joined a swarm, the page asks for an
-invite.`,
+invite.
+
+With --file, serve offers complete GGUF files on this machine instead, each under its file's name, and joins no
+swarm. --mmproj is then the projector of the first.`,
 		Example: "  kestrel serve\n  kestrel serve --http 0.0.0.0:8080 --api-key SECRET\n  kestrel serve --http localhost:11434   # in Ollama's place",
 		Args:    takes(0, 0),
-		RunE:    func(cmd *cobra.Command, _ []string) error { return runVolunteer(cmd.Context(), env, runServe) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			switch {
+			case files != nil:
+				return serveFiles(cmd.Context(), env, files)
+			case env.node.engine.projector != "":
+				return errProjectorNeedsFile
+			}
+			return runVolunteer(cmd.Context(), env, runServe)
+		},
 	}
+	cmd.Flags().StringArrayVar(&files, "file", nil, "offer this full local `GGUF` file, without any swarm; may be repeated")
+	env.node.engine.declareProjector(cmd)
 	env.node.declareChatter(cmd)
 	declareAPIFlags(env, cmd)
 	return cmd
@@ -41,6 +62,43 @@ func declareAPIFlags(env *environment, cmd *cobra.Command) {
 	cmd.Flags().StringVar(&env.http.origins, "allow-origin", "", "let web pages from these `sites` use the chat APIs, such as https://chat.example,chrome-extension://*")
 	cmd.Flags().Var(&env.node.preload, "preload", "fetch these models before their release, while your connection is idle and if they fit, as in --preload qwen3,glm")
 	settings.Declare(cmd.Flags(), "allow-origin", "preload")
+}
+
+// serveFiles serves the chat page and the chat APIs for local files, until the command is stopped.
+func serveFiles(ctx context.Context, env *environment, paths []string) error {
+	models, err := localfiles.Open(paths, env.node.engine.llamaConfig(env.daemonLog()))
+	if err != nil {
+		return err
+	}
+	defer models.Close()
+	if err := offerEngineFor(ctx, env, paths[0]); err != nil {
+		return err
+	}
+	var names []string
+	var talkers []catalog.Model
+	list, _ := models.List(ctx)
+	for _, m := range list {
+		names = append(names, m.Name)
+		if m.Facts.Purpose == gguf.Chat {
+			talkers = append(talkers, m.Model)
+		}
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/", web.Files(talkers, mux))
+	monitor.Mount(mux, monitor.Always())
+	httpd.MountAPIs(mux, models)
+	server, err := env.http.listen(volunteerHTTP, mux)
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	err = env.report(started{Role: wire.Chatter.String(), URL: server.URL()}, func(w io.Writer) {
+		fmt.Fprintf(w, "Offering %s. The chat page is at %[2]s.\nPoint chat programs at %[2]s/v1. Ctrl-C stops it.\n", strings.Join(names, ", "), server.URL())
+	})
+	if err == nil {
+		<-ctx.Done()
+	}
+	return err
 }
 
 func runServe(ctx context.Context, env *environment) (err error) {

@@ -28,6 +28,9 @@ If the model has both a released and a staged version, the released one is withd
 			if err := withdraw(args[0]); err != nil {
 				return err
 			}
+			if err := withdrawSpareProjectors(folder); err != nil {
+				return err
+			}
 			noteStaged(env, folder, args[0])
 			announceCatalog(cmd.Context(), env, folder)
 			return nil

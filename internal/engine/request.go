@@ -87,6 +87,8 @@ type Message struct {
 	Role    string `json:"role"`
 	Content string `json:"content"`
 
+	Pictures []Picture `json:"-"`
+
 	// Reasoning and Calls are set only in the assistant's messages.
 	Reasoning string `json:"-"`
 	Calls     []Call `json:"-"`

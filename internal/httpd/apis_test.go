@@ -284,7 +284,7 @@ func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 		start + `"n": 2}`:            "n is not supported",
 		start + `"stop": 7}`:         "cannot use",
 		start + `"messages": [{"role": "robot"}]}`:                                    "role",
-		start + `"messages": [{"role": "user", "content": [{"type": "image_url"}]}]}`: "only text",
+		start + `"messages": [{"role": "user", "content": [{"type": "image_url"}]}]}`: "image_url cannot be used",
 		strings.Repeat(" ", 16<<20+1):                                                 "the request is too large",
 	} {
 		if w := post(says(nil), body); w.Code/100 != 4 || !strings.Contains(w.Body.String(), want) {

@@ -24,6 +24,10 @@ func prompting(t *testing.T, prompt *string) http.Handler {
 		t.Fatal(err)
 	}
 	return handler(chatFunc(func(_ context.Context, req engine.Request, _ chatter.Callbacks) error {
+		req, err := req.WithoutPictures(engine.NoProjector)
+		if err != nil {
+			return err
+		}
 		turn, err := template.Begin(req)
 		*prompt = turn.Prompt
 		for _, m := range req.Messages {

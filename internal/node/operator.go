@@ -57,7 +57,12 @@ func LocateModel(ctx context.Context, where string, trustHTTP bool) (string, err
 
 // Publish adds the model at a path, a web address or an `hf:` name to the folder's catalogue, and returns its entry.
 func Publish(ctx context.Context, folder *publish.Folder, where string, opts publish.Options) (catalog.Model, error) {
-	opts.Facts = llama.FactsOf
+	opts.Facts = func(model gguf.Model) gguf.Facts {
+		facts := llama.FactsOf(model)
+		facts.Projector = opts.Projector
+		facts.Sees = opts.Projector != ""
+		return facts
+	}
 	if !httprange.IsRemote(where) {
 		m, err := folder.Publish(ctx, where, opts)
 		if err != nil {

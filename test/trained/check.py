@@ -1,4 +1,5 @@
 """Drives the trained models at $KESTREL_URL with the vendors' packages, and compares them with the answers in the file $EXPECTED."""
+import base64
 import json
 import os
 import pathlib
@@ -46,6 +47,31 @@ class TrainedModels(unittest.TestCase):
             for ours, theirs in zip(tokens, EXPECTED["logprobs"], strict=False):
                 self.assertEqual([len(ours.top_logprobs), ours.top_logprobs[0].token], [3, theirs["token"]])
                 self.assertAlmostEqual(ours.logprob, theirs["logprob"], delta=0.1)
+
+    def test_each_api_shows_a_picture(self):
+        file = pathlib.Path(os.environ["PICTURE"]).read_bytes()
+        data, question = base64.b64encode(file).decode(), "What colour is the square?"
+        url = f"data:image/png;base64,{data}"
+
+        def asking(picture, kind="text"):
+            return [{"role": "user", "content": [picture, {"type": kind, "text": question}]}]
+
+        replies = [
+            OPENAI.chat.completions.create(model="seer", temperature=0, max_tokens=8, messages=asking({"type": "image_url", "image_url": {"url": url}})).choices[0].message.content,
+            OPENAI.responses.create(model="seer", temperature=0, max_output_tokens=8, input=asking({"type": "input_image", "image_url": url, "detail": "auto"}, "input_text")).output_text,
+            ANTHROPIC.messages.create(model="seer", extra_body={"temperature": 0}, max_tokens=8,
+                                      messages=asking({"type": "image", "source": {"type": "base64", "media_type": "image/png", "data": data}})).content[0].text,
+            OLLAMA.chat("seer", [{"role": "user", "content": question, "images": [file]}], options={"temperature": 0, "num_predict": 8}).message.content,
+            OLLAMA.generate("seer", question, images=[file], options={"temperature": 0, "num_predict": 8}).response,
+        ]
+        self.assertIn("red", replies[0].lower())
+        self.assertEqual(len(set(replies)), 1, replies)
+        self.assertIn("vision", OLLAMA.show("seer").capabilities)
+        self.assertNotIn("seer-mmproj", [model.id for model in OPENAI.models.list()])
+        with self.assertRaisesRegex(ollama.ResponseError, "no projector"):
+            OLLAMA.generate("granite", question, images=[file])
+        with self.assertRaisesRegex(ollama.ResponseError, "damaged"):
+            OLLAMA.generate("seer", question, images=[file[:-100]])
 
     def test_a_schema_is_obeyed(self):
         class Capital(pydantic.BaseModel):

@@ -19,6 +19,7 @@ MODELS = {
     "granite": ("ibm-granite/granite-3.1-1b-a400m-instruct", "q8_0"),
     "embedder": ("sentence-transformers/all-MiniLM-L6-v2", "f16"),
     "reranker": ("cross-encoder/ms-marco-MiniLM-L6-v2", "f16"),
+    "seer": ("HuggingFaceTB/SmolVLM-256M-Instruct", "q8_0"),
 }
 TEXTS = ["Kestrels hover.", "  two  spaces\n\n\ta tab ", "héllo 世界 🦅 123456 7.89", "def f(x):\n    return x**2  # it's\r\n", "Привет, мир! مرحبا", "a word, " * 100]
 # The model is sure of these answers, so builds of llama.cpp that round differently agree on them.
@@ -59,6 +60,11 @@ folders = {}
 for name, (repository, kind) in MODELS.items():
     folders[name] = snapshot_download(repository, allow_patterns=["*.json", "*.txt", "model*.safetensors", "README.md"])
     subprocess.run([sys.executable, shutil.which("convert_hf_to_gguf.py"), folders[name], "--outtype", kind, "--outfile", OUT / f"{name}.gguf"], check=True)
+
+# This setting of the model's leaves a picture in one tile, where there would be up to 17.
+settings = pathlib.Path(folders["seer"]) / "preprocessor_config.json"
+settings.write_text(json.dumps(json.loads(settings.read_text()) | {"size": {"longest_edge": 512}}))
+subprocess.run([sys.executable, shutil.which("convert_hf_to_gguf.py"), folders["seer"], "--mmproj", "--outtype", "q8_0", "--outfile", OUT / "mmproj-seer.gguf"], check=True)
 
 tokenizer = AutoTokenizer.from_pretrained(folders["granite"])
 expected = {"texts": TEXTS, "tokens": [tokenizer.encode(text) for text in TEXTS], "ranking": RANKING}

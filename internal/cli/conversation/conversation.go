@@ -40,6 +40,8 @@ type Conversation struct {
 	// IsPrivate reports whether the machine has become private. It is needed only with a HistoryPath.
 	IsPrivate func() bool
 
+	// attached holds the pictures for the next message.
+	attached   []engine.Picture
 	lastNotice string
 	// version is the version of the model that gave the replies in Request, and answering is the one that is giving the next.
 	version, answering string
@@ -89,7 +91,7 @@ func (c *Conversation) Hold(ctx context.Context, prompt string) error {
 		c.Request.Patient = progress.IsTerminal(os.Stdin) && progress.IsTerminal(c.Notes)
 		return c.interact(ctx, typed)
 	}
-	return c.turn(ctx, c.Request.Messages, prompt)
+	return c.turn(ctx, c.Request.Messages, c.withAttached(prompt))
 }
 
 // Notice prints a remark about a reply, such as that it came from an old version of the model. It does not repeat the
@@ -102,6 +104,7 @@ func (c *Conversation) Notice(text string) {
 }
 
 const conversationHelp = `/clear        start a new conversation
+/image FILE   attach a picture to your next message
 /retry        ask again for the last reply
 /set nothink  skip the model's reasoning, so that it answers sooner; /set think turns it back on
 /bye          leave, as Ctrl-D does
@@ -117,7 +120,7 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 	// last is the latest turn, which /retry repeats.
 	var last struct {
 		before []engine.Message
-		prompt string
+		prompt engine.Message
 	}
 	fmt.Fprintln(c.Notes, "Send a message. Type /help for commands, or press Ctrl-D to leave.")
 	for {
@@ -139,9 +142,10 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 		case text == "/clear":
 			c.Request.Messages = opening
 			c.version = ""
-			last.prompt = ""
+			c.attached = nil
+			last.prompt = engine.Message{}
 			continue
-		case text == "/retry" && last.prompt != "":
+		case text == "/retry" && last.prompt.Content != "":
 			c.Request.Sampling.Seed++
 		case text == "/set nothink":
 			c.Request.Effort = engine.EffortNone
@@ -151,12 +155,19 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 			c.Request.Effort = engine.EffortOn
 			fmt.Fprintln(c.Notes, "The model will reason first, if it can.")
 			continue
+		case strings.HasPrefix(text, "/image ") && !strings.Contains(text, "\n"):
+			if err := c.Attach(pathAsPasted(text[len("/image "):])); err != nil {
+				fmt.Fprintln(c.Notes, "kestrel:", progress.Visible(err.Error()))
+			} else {
+				fmt.Fprintln(c.Notes, "The picture will go with your next message.")
+			}
+			continue
 		case looksLikeCommand(text):
 			fmt.Fprintln(c.Notes, conversationHelp)
 			continue
 		default:
 			last.before = c.Request.Messages
-			last.prompt = text
+			last.prompt = c.withAttached(text)
 		}
 		if err := c.stoppableTurn(ctx, last.before, last.prompt); err != nil {
 			return err
@@ -177,7 +188,7 @@ func looksLikeCommand(text string) bool {
 
 // stoppableTurn prints one reply, which Ctrl-C can stop without ending the program. It returns an error only if the
 // conversation cannot go on.
-func (c *Conversation) stoppableTurn(ctx context.Context, before []engine.Message, prompt string) error {
+func (c *Conversation) stoppableTurn(ctx context.Context, before []engine.Message, prompt engine.Message) error {
 	turnCtx, release := interrupt.Catch(ctx)
 	defer release()
 	err := c.turn(turnCtx, before, prompt)
@@ -194,9 +205,9 @@ func (c *Conversation) stoppableTurn(ctx context.Context, before []engine.Messag
 
 // turn prints the reply to a prompt that follows the messages before, and makes all of that the conversation. If the reply
 // fails, the conversation stays as it was. If the user stops it, or it fills the context, the part that was printed is kept.
-func (c *Conversation) turn(ctx context.Context, before []engine.Message, prompt string) error {
+func (c *Conversation) turn(ctx context.Context, before []engine.Message, prompt engine.Message) error {
 	req := c.Request
-	req.Messages = append(slices.Clone(before), engine.Message{Role: "user", Content: prompt})
+	req.Messages = append(slices.Clone(before), prompt)
 	reply := engine.Message{Role: "assistant"}
 	result, err := c.Chat(ctx, req, func(piece engine.Piece) error {
 		defer reply.Append(piece)

@@ -123,7 +123,7 @@ func TestARetryThatIsStoppedWhileReasoningKeepsTheEarlierReply(t *testing.T) {
 			return engine.Result{}, errors.Join(emit(engine.Piece{Reasoning: "Let me see."}), ctx.Err())
 		},
 	}
-	if talk.turn(ctx, nil, "Why?") == nil || talk.Request.Messages[1].Content != "Because." {
+	if talk.turn(ctx, nil, talk.withAttached("Why?")) == nil || talk.Request.Messages[1].Content != "Because." {
 		t.Errorf("the conversation is %v", talk.Request.Messages)
 	}
 }

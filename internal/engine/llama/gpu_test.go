@@ -250,3 +250,12 @@ func TestADenseModelsLogitsEqualTheWholeFilesOnAGPU(t *testing.T) {
 	cfg, device, _ := onAGPU(t)
 	checkIdentity(t, cfg, device, denseModels()[1:])
 }
+
+func TestPicturesGiveTheWholeFilesLogitsOnAGPU(t *testing.T) {
+	cfg, _, _ := onAGPU(t)
+	cfg.GPUExperts = engine.Given(1)
+	whole, paged, _ := seeing(t, cfg, llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 2, Experts: 4})
+	req := showing(ask("What?"), llamatest.Picture(1))
+	req.MaxTokens = 2
+	expect(t, paged, req, chat(t, whole, req))
+}

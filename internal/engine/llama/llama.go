@@ -44,6 +44,8 @@ type Config struct {
 	KeepAlive engine.Optional[time.Duration]
 	// ContextFor, if it is set, is given a model's name. Unless it returns zero, that takes the place of Settings.ContextTokens.
 	ContextFor func(model string) int
+	// ProjectorFile, unless it is empty, is the path of the projector for a model that is run from a whole file.
+	ProjectorFile string
 	// ChildArgs are the command-line arguments that make this same program call child.Run. This
 	// package does not import package child itself, because a program that links it needs the
 	// system's C library.
@@ -65,6 +67,8 @@ type Engine struct {
 	cfg    Config
 	load   ipc.Load
 	feeder feeder
+	// projector is nil if the model cannot see.
+	projector Projector
 	// architecture is the model's architecture, as its manifest states it.
 	architecture string
 	// isSelfTest means that the engine is part of the test of its build of llama.cpp.
@@ -107,7 +111,11 @@ func New(cfg Config, m *manifest.Manifest, weights engine.Cache) *Engine {
 // way, with none of the code that fetches experts on demand. It is the reference that other replies
 // are compared with.
 func NewFile(cfg Config, path string) *Engine {
-	return newEngine(cfg, ipc.Load{File: path}, feeder{})
+	e := newEngine(cfg, ipc.Load{File: path}, feeder{})
+	if cfg.ProjectorFile != "" {
+		e.projector = projectorAt(cfg.ProjectorFile)
+	}
+	return e
 }
 
 // A DamagedError means that llama.cpp runs, but without some backends whose files are damaged.
@@ -188,8 +196,14 @@ func (e *Engine) chat(ctx context.Context, req engine.Request, emit func(engine.
 			return done, err
 		}
 	}
+	if req, err = e.asSeen(req); err != nil {
+		return done, err
+	}
 	e.endScrub()
 	err = e.withChild(ctx, req.OnAcquire, func(ctx context.Context, child *process, f *feeder) (emitted bool, err error) {
+		if err := e.prepareFor(ctx, child, req); err != nil {
+			return false, err
+		}
 		began := time.Now()
 		done, err = child.do(ctx, ipc.Command{Chat: &req, LocalLayers: f.localLayers()}, f, func(piece engine.Piece) error {
 			emitted = true
@@ -213,8 +227,15 @@ func (e *Engine) chat(ctx context.Context, req engine.Request, emit func(engine.
 
 // Tokenize implements engine.Tokenizer.
 func (e *Engine) Tokenize(ctx context.Context, req engine.Request) ([]int32, error) {
+	req, err := e.asSeen(req)
+	if err != nil {
+		return nil, err
+	}
 	var done ipc.Done
-	err := e.withChild(ctx, req.OnAcquire, func(ctx context.Context, child *process, f *feeder) (_ bool, err error) {
+	err = e.withChild(ctx, req.OnAcquire, func(ctx context.Context, child *process, f *feeder) (_ bool, err error) {
+		if err := e.prepareFor(ctx, child, req); err != nil {
+			return false, err
+		}
 		done, err = child.do(ctx, ipc.Command{Chat: &req, OnlyTokenize: true}, f, nil)
 		return false, err
 	})

@@ -14,7 +14,7 @@ import (
 
 // Open returns an engine for the GGUF file at path. The configuration is used only for a real
 // model, and not for a synthetic one.
-func Open(path string, cfg llama.Config) (engine.Engine, error) {
+func Open(path string, cfg llama.Config) (engine.Tokenizer, error) {
 	file, err := synth.OpenFile(path)
 	if errors.Is(err, synth.ErrNotSynthetic) {
 		return llama.NewFile(cfg, path), nil
@@ -41,7 +41,7 @@ func Reply(ctx context.Context, path string, cfg llama.Config, req engine.Reques
 
 // synthFile is a synthetic engine that closes its model's file when it is closed.
 type synthFile struct {
-	engine.Engine
+	*synth.Engine
 	file *synth.File
 }
 

@@ -84,6 +84,10 @@ func (e *Engine) Play(ctx context.Context, req engine.Request, script Script, em
 	if err := req.CheckPurpose(gguf.Chat); err != nil {
 		return engine.Result{}, err
 	}
+	req, err := req.WithoutPictures(engine.NoProjector)
+	if err != nil {
+		return engine.Result{}, err
+	}
 	if req.Alternatives.Given {
 		return engine.Result{}, engine.Refuse("a synthetic model has no vocabulary, so it has no logprobs; leave that out of the request")
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
@@ -41,12 +42,13 @@ type Chatter interface {
 }
 
 // Models returns one version of each model, preferring the one in the current catalogue. It leaves out versions that were
-// signed with a stolen key.
+// signed with a stolen key, and projectors, which answer no request.
 func Models(ctx context.Context, backend Backend) ([]inventory.Model, error) {
 	versions, err := backend.List(ctx)
 	var models []inventory.Model
 	for _, v := range versions {
-		if v.Retired != inventory.Disowned && !slices.ContainsFunc(models, func(m inventory.Model) bool { return m.Name == v.Name }) {
+		isOffered := v.Retired != inventory.Disowned && v.Facts.Purpose != gguf.Projecting
+		if isOffered && !slices.ContainsFunc(models, func(m inventory.Model) bool { return m.Name == v.Name }) {
 			models = append(models, v)
 		}
 	}

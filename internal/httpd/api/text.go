@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
 // Text is a message's content, in the words that the model gets. In JSON it is a string, or a list of parts.
@@ -16,9 +18,16 @@ import (
 // A client sends its whole history in each request, so a part that was refused there would end the conversation for good.
 // Instead the model is told in words of whatever it cannot be given.
 type Text struct {
-	Words string
-	// Foreign is the type of the first part that Words only tells of, such as "image". It is empty if there is none.
+	Words    string
+	Pictures []engine.Picture
+	// Foreign says why the first part that Words only tells of cannot be given. It is empty if there is none.
 	Foreign string
+}
+
+// Include takes over what a part has besides its words.
+func (t *Text) Include(part Text) {
+	t.Pictures = append(t.Pictures, part.Pictures...)
+	t.Foreign = cmp.Or(t.Foreign, part.Foreign)
 }
 
 func (t *Text) UnmarshalJSON(raw []byte) error {
@@ -37,7 +46,7 @@ func (t *Text) UnmarshalJSON(raw []byte) error {
 			return err
 		}
 		words[i] = part.Words
-		t.Foreign = cmp.Or(t.Foreign, part.Foreign)
+		t.Include(part)
 	}
 	t.Words = strings.Join(words, "\n")
 	return nil
@@ -63,6 +72,8 @@ func ReadPart(raw []byte) (Text, error) {
 		}
 		err := Unmarshal(raw, &part)
 		return Text{Words: part.Text}, err
+	case kind == "image" || kind == "image_url" || kind == "input_image":
+		return readPicture(raw)
 	case kind == "refusal":
 		var part struct{ Type, Refusal string }
 		err := Unmarshal(raw, &part)
@@ -108,8 +119,10 @@ func readDocument(raw []byte) (Text, error) {
 		return Recount(raw), nil
 	}
 	lines := []string{"<document>", document.Title, origin, document.Context, source.Data, source.Content.Words, document.Content.Words, "</document>"}
-	words := strings.Join(slices.DeleteFunc(lines, func(line string) bool { return line == "" }), "\n")
-	return Text{words, cmp.Or(source.Content.Foreign, document.Content.Foreign)}, err
+	text := Text{Words: strings.Join(slices.DeleteFunc(lines, func(line string) bool { return line == "" }), "\n")}
+	text.Include(source.Content.Text)
+	text.Include(document.Content.Text)
+	return text, err
 }
 
 // plainParts is a document's content. It may hold no further documents, since each level decodes all that is within it.
@@ -129,22 +142,18 @@ func (p *plainParts) UnmarshalJSON(raw []byte) error {
 // mediaType matches the types of the parts that hold a picture, a sound, a film or a file.
 var mediaType = regexp.MustCompile(`image|screenshot|audio|video|file$|^document$`)
 
-// Unseen tells the model that content of some type has been left out.
-func Unseen(kind string) Text {
-	return Text{fmt.Sprintf("[Content of type %.40s was here. You cannot see it, because you can read only text.]", kind), kind}
-}
-
-// Recount tells in words of a JSON object that the model cannot be given as it is, such as a picture, or the record of a tool that
+// Recount tells in words of a JSON object that the model cannot be given as it is, such as a sound, or the record of a tool that
 // another server has run.
 func Recount(raw []byte) Text {
 	kind := TypeOf(raw)
+	foreign := fmt.Sprintf("a new message may have only text and images, and no content of type %.20q", kind)
 	if mediaType.MatchString(kind) {
-		return Unseen(kind)
+		return Text{Words: engine.Unseen(kind), Foreign: foreign}
 	}
 	var decoded any
 	_ = json.Unmarshal(raw, &decoded) // The request has already been decoded once.
 	dropUnreadable(decoded)
-	return Text{encode(decoded), kind}
+	return Text{Words: encode(decoded), Foreign: foreign}
 }
 
 // dropUnreadable deletes what is encoded or encrypted from a decoded JSON value, and what differs from one request to the next.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"maps"
@@ -26,23 +27,25 @@ type Turn struct {
 	// reply.
 	Seed *int64
 
-	// foreign is the type of a part of the user's newest message that the model cannot be given, or is empty.
-	foreign string
+	// newest is the content of the user's newest message. It shares its pictures with that message.
+	newest Text
 	// lastRole is the role of the last message that is not the system's.
 	lastRole string
 }
 
-// Add appends a message, whose Text had the given Foreign. The turn is refused if that is not empty in the user's newest message,
-// since they want an answer about it. That does not hold just after a tool's result, where some clients put the tool's pictures.
-func (t *Turn) Add(m engine.Message, foreign string) {
+// Add appends a message with some content. The turn is refused if the model cannot be given all of the user's newest message, since
+// they want an answer about it. That does not hold just after a tool's result, where some clients put the tool's pictures.
+func (t *Turn) Add(m engine.Message, content Text) {
+	m.Content = content.Words
+	m.Pictures = slices.Clone(content.Pictures)
 	t.Messages = append(t.Messages, m)
 	isPlaceholder := m.Role == "assistant" && m.Content == "" && m.Reasoning == "" && len(m.Calls) == 0
 	if isSystem(m) || isPlaceholder {
 		return
 	}
-	t.foreign = ""
+	t.newest = Text{}
 	if m.Role == "user" && t.lastRole != "tool" {
-		t.foreign = foreign
+		t.newest = Text{Pictures: m.Pictures, Foreign: content.Foreign}
 	}
 	t.lastRole = m.Role
 }
@@ -154,14 +157,14 @@ func (t Turn) request() (engine.Request, error) {
 		return req, engine.Refuse("the field model is required; GET /v1/models lists the models")
 	case len(req.Messages) == 0 && req.Prompt == "" && req.Texts == nil && req.Gap == nil:
 		return req, engine.Refuse("the request has no messages and no prompt")
-	case t.foreign != "":
-		return req, engine.Refuse("only text is supported in a new message, and not content of type %.20q", t.foreign)
+	case t.newest.Foreign != "":
+		return req, engine.Refuse("%s", t.newest.Foreign)
 	case len(req.Stop) > maxStops || slices.ContainsFunc(req.Stop, func(s string) bool { return len(s) > maxStopBytes }):
 		return req, engine.Refuse("the field stop may have at most %d strings, of at most %d bytes each", maxStops, maxStopBytes)
 	}
 	var err error
 	req.Messages, err = plainRoles(req.Messages)
-	if err != nil {
+	if err = cmp.Or(err, need(t.newest.Pictures)); err != nil {
 		return req, err
 	}
 	sampling := &req.Sampling
@@ -203,6 +206,7 @@ func withObjectArguments(calls []engine.Call) []engine.Call {
 // start into one, because some clients send several and some templates allow only one.
 func plainRoles(messages []engine.Message) (plain []engine.Message, _ error) {
 	var opening []string
+	var pictures []engine.Picture
 	for _, m := range messages {
 		if m.Role == "developer" {
 			m.Role = "system"
@@ -215,13 +219,14 @@ func plainRoles(messages []engine.Message) (plain []engine.Message, _ error) {
 			if rest := billingLine.ReplaceAllString(m.Content, ""); rest != "" || m.Content == "" {
 				m.Content = rest
 				opening = append(opening, m.Signed())
+				pictures = append(pictures, m.Pictures...)
 			}
 		default:
 			plain = append(plain, m)
 		}
 	}
 	if opening != nil {
-		plain = slices.Insert(plain, 0, engine.Message{Role: "system", Content: strings.Join(opening, "\n\n")})
+		plain = slices.Insert(plain, 0, engine.Message{Role: "system", Content: strings.Join(opening, "\n\n"), Pictures: pictures})
 	}
 	return plain, nil
 }

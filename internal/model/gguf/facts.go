@@ -18,6 +18,8 @@ type Facts struct {
 	// TrainedTokens is the longest context that the model was trained for.
 	TrainedTokens int64     `json:"trained_tokens,omitzero"`
 	Attention     Attention `json:"attention,omitzero"`
+	// Projector is the NAME@VERSION of the model's projector, if it has one. The publisher fills it in.
+	Projector string `json:"projector,omitzero"`
 	// These say what an engine can have the model do. FactsOf leaves them to the engine.
 	Sees       bool `json:"sees,omitzero"`
 	CallsTools bool `json:"calls_tools,omitzero"`

@@ -1,6 +1,9 @@
 package gguf
 
-import "slices"
+import (
+	"errors"
+	"slices"
+)
 
 // Purpose says what a model computes.
 type Purpose string
@@ -64,4 +67,12 @@ func (m Model) Tensors() (tensors []Tensor) {
 		tensors = append(tensors, f.Tensors...)
 	}
 	return tensors
+}
+
+// CheckProjector returns an error unless the header is that of a projector for pictures.
+func (h *Header) CheckProjector() error {
+	if sees, _ := h.Metadata.Value("clip.has_vision_encoder").(bool); !sees {
+		return errors.New("the file is not a projector for pictures, whose name usually begins with mmproj")
+	}
+	return nil
 }

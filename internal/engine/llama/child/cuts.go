@@ -33,18 +33,21 @@ func (s *slot) cuts() cuts {
 	return c
 }
 
-// split divides a prompt into batches.
+// split divides a prompt into batches. Each tile of a picture is one.
 func (c cuts) split(prompt []token) (batches [][]token) {
 	var batchStart, messageStart int
 	for i, t := range prompt {
 		end := i + 1
 		early := false
-		if c.isControl(t) {
+		if !t.isTile() && c.isControl(t) {
 			early = end-min(batchStart, messageStart) >= c.messageTokens
 			messageStart = end
 		}
 		full := end-batchStart >= min(max(c.firstTokens, end/lostShare), c.maxTokens)
-		endsBatch := early || full || end == len(prompt)
+		endsBatch := early || full || end == len(prompt) || prompt[end].isTile()
+		if t.isTile() {
+			endsBatch = t.endsTile()
+		}
 		if endsBatch {
 			batches = append(batches, prompt[batchStart:end])
 			batchStart = end

@@ -24,7 +24,7 @@ type evaluatedBatch struct {
 }
 
 // read evaluates a prompt, and returns how many of its tokens were cached from an earlier prompt.
-func (s *slot) read(batches [][]token) (cached int, err error) {
+func (s *slot) read(batches [][]token, pictures *viewer) (cached int, err error) {
 	s.kv.switchTo(batches)
 	s.kv.rewind(sharedBatches(s.kv.history, batches))
 	cached = tokensIn(s.kv.history)
@@ -35,7 +35,7 @@ func (s *slot) read(batches [][]token) (cached int, err error) {
 	computed := len(s.kv.history)
 	for err == nil && computed < len(batches) {
 		n := len(s.kv.history)
-		err = s.readBatch(batches[n], n == len(batches)-1)
+		err = s.readBatch(batches[n], n == len(batches)-1 || batches[n+1][0].isTile(), pictures)
 		if err == nil && !s.layering.active() {
 			computed = n + 1
 			s.yield()
@@ -48,7 +48,7 @@ func (s *slot) read(batches [][]token) (cached int, err error) {
 	case errors.Is(err, errNotLayerable):
 		s.layering.unsafe = true
 		s.kv.rewind(computed)
-		return s.read(batches)
+		return s.read(batches, pictures)
 	case errors.Is(err, errCancelled):
 		s.kv.rewind(computed)
 	case err != nil:
@@ -58,16 +58,32 @@ func (s *slot) read(batches [][]token) (cached int, err error) {
 	return cached, err
 }
 
-// readBatch gives llama.cpp the next batch of a prompt. Unless it is the last, it may wait to be computed with later ones.
-func (s *slot) readBatch(tokens []token, last bool) error {
+// readBatch gives llama.cpp the next batch of a prompt. Unless it is the last of a text, it may wait to be computed with later ones.
+func (s *slot) readBatch(tokens []token, last bool, pictures *viewer) (err error) {
 	if s.cancelled() {
 		return errCancelled
 	}
 	if err := s.kv.reloadWindow(); err != nil {
 		return err
 	}
-	batch := &evaluatedBatch{tokens: tokens, end: tokensIn(s.kv.history) + len(tokens)}
-	mayWait := s.layering != nil && !s.layering.unsafe && !s.kv.reloadsWindow()
+	start := tokensIn(s.kv.history)
+	defer func() { s.decodeInstead = nil }()
+	if tokens[0].isTile() {
+		if s.decodeInstead, err = pictures.encode(tokens, s.context, start); err != nil {
+			return err
+		}
+	} else if start > 0 && s.kv.history[len(s.kv.history)-1].tokens[0].isTile() {
+		// llama.cpp would go on from the position of the tile's first row, where a model puts all of them.
+		positions := make([]int32, len(tokens))
+		for i := range positions {
+			positions[i] = int32(start + i)
+		}
+		s.decodeInstead = func() int32 {
+			return s.decode(s.context, batch{count: int32(len(tokens)), tokens: &tokens[0], positions: &positions[0]})
+		}
+	}
+	batch := &evaluatedBatch{tokens: tokens, end: start + len(tokens)}
+	mayWait := s.layering != nil && !s.layering.unsafe && !s.kv.reloadsWindow() && !tokens[0].isTile()
 	if mayWait {
 		s.layering.next = &waitingBatch{evaluatedBatch: batch, last: last}
 	}
@@ -76,7 +92,7 @@ func (s *slot) readBatch(tokens []token, last bool) error {
 		return err
 	}
 	s.kv.history = append(s.kv.history, batch)
-	if s.kv.recurrent {
+	if s.kv.recurrent && !tokens[0].isTile() {
 		s.kv.checkpoint()
 	}
 	return nil
@@ -107,7 +123,7 @@ func (kv *kvCache) reloadsWindow() bool { return kv.recurrent && kv.windowed }
 // them, and so the last bits of the logits. Doing it before every batch makes a prompt that is
 // evaluated from scratch give the same logits as one that resumes from a checkpoint.
 func (kv *kvCache) reloadWindow() error {
-	if !kv.reloadsWindow() || len(kv.history) == 0 {
+	if !kv.reloadsWindow() || len(kv.history) == 0 || kv.history[len(kv.history)-1].tokens[0].isTile() {
 		return nil
 	}
 	batches := len(kv.history)
@@ -137,7 +153,9 @@ func tokensIn(history []*evaluatedBatch) int {
 // return to a checkpoint, so it may go back further. If rewinding fails, the context is emptied.
 func (kv *kvCache) rewind(n int) {
 	kv.undo = nil
-	canResumeAfter := func(batch *evaluatedBatch) bool { return !kv.recurrent || batch.checkpoint != nil }
+	canResumeAfter := func(batch *evaluatedBatch) bool {
+		return !batch.tokens[0].isTile() && (!kv.recurrent || batch.checkpoint != nil)
+	}
 	for n > 0 && !canResumeAfter(kv.history[n-1]) {
 		n--
 	}

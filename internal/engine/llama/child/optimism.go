@@ -55,7 +55,7 @@ func (s *slot) decodeOnGPU(tokens []token) error {
 
 func (s *slot) worthOptimisticPass(tokens []token) bool {
 	switch {
-	case s.cannotUndo:
+	case s.cannotUndo || s.decodeInstead != nil:
 		return false
 	case len(tokens) > 1:
 		// A batch of several tokens always stops to check for its experts. The stops take a

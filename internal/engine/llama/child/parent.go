@@ -80,6 +80,8 @@ func (p *parent) serve(c *command, cmd ipc.Command) {
 		p.model, err = load(*cmd.Load, p)
 	case cmd.Recall.Given:
 		done.Recalled, err = p.model.recall(cmd.Recall.Value)
+	case cmd.Projector != nil:
+		err = p.model.receiveProjector(*cmd.Projector)
 	case cmd.OnlyTokenize:
 		done.Tokens, err = p.model.tokensOf(*cmd.Chat, p)
 	default:

@@ -101,7 +101,9 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 		m.addToChain(made.chain, step)
 	}
 	for _, t := range prompt[max(len(prompt)-lastN, 0):] {
-		m.accept(made.chain, t)
+		if !t.isTile() {
+			m.accept(made.chain, t)
+		}
 	}
 	return made, nil
 }

@@ -8,7 +8,7 @@
 // a pointer to zero as nil.
 //
 // The parent answers a Need with a Supply, which says where the slices lie on the disk. The child
-// reads and verifies them itself, so no weights pass between the two. An Expect is also answered by
+// reads and verifies them itself, so the model's weights never pass between the two. An Expect is also answered by
 // a Supply, but at once, because it only starts fetches.
 //
 // On one more pipe the child writes a byte every HeartbeatInterval, whatever else it is doing. That
@@ -33,22 +33,30 @@ import (
 const HeartbeatInterval = time.Second
 
 // A Command is a message from the parent to the child process. Exactly one of Load, Chat, Recall,
-// Supply and Cancel is set.
+// Projector, Supply and Cancel is set.
 type Command struct {
-	// ID numbers the Load, Chat and Recall commands in rising order. A Supply or a Cancel has the ID of
+	// ID numbers the commands in rising order, but a Supply or a Cancel has the ID of
 	// its command, which may have finished by the time that the Cancel arrives.
 	ID   int64
 	Load *Load
 	Chat *engine.Request
 	// Recall is the index of a slice that the child should send back from its memory, because the
 	// copy on disk has been lost.
-	Recall engine.Optional[int]
-	Supply *Supply
-	Cancel bool
+	Recall    engine.Optional[int]
+	Projector *ProjectorPart
+	Supply    *Supply
+	Cancel    bool
 	// OnlyTokenize makes a Chat end with the tokens of its prompt, and compute nothing.
 	OnlyTokenize bool
 	// LocalLayers lists the layers whose experts are all on the local disk. It is sent with a Chat.
 	LocalLayers []int
+}
+
+// A ProjectorPart has some verified bytes of the file of the model's projector. The parts come in order, and the child loads the
+// projector with the last.
+type ProjectorPart struct {
+	Offset, FileBytes int64
+	Data              []byte
 }
 
 // Load is the first command that the child process gets. If none of Manifest, File and Header is

@@ -1,7 +1,6 @@
 package anthropic
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -58,8 +57,8 @@ type block struct {
 	IsError              bool `json:"is_error"`
 	Tool                 toolChange
 	_                    api.Harmless `fields:"index signature data citations caller parsed_output"`
-	// foreign is the type of a block that Text only tells of.
-	foreign string
+	// part is the whole content of a block that has been made text.
+	part api.Text
 }
 
 // A toolChange names or defines the tool that a block adds or removes.
@@ -83,7 +82,7 @@ func (b *block) UnmarshalJSON(raw []byte) error {
 	}[kind]
 	if own == "" {
 		part, err := api.ReadPart(raw)
-		*b = block{Type: "text", Text: part.Words, foreign: part.Foreign}
+		*b = block{Type: "text", Text: part.Words, part: part}
 		return err
 	}
 	type plain block
@@ -97,7 +96,7 @@ func (b *block) UnmarshalJSON(raw []byte) error {
 func (m message) addTo(t *api.Turn) {
 	rest := engine.Message{Role: m.Role}
 	var content, thoughts strings.Builder
-	var foreign string
+	var text api.Text
 	say := func(text string) {
 		continues := m.Role == "assistant" && api.ContinuesReply(text)
 		if content.Len() > 0 && !continues {
@@ -110,7 +109,7 @@ func (m message) addTo(t *api.Turn) {
 		switch b.Type {
 		case "text":
 			say(b.Text)
-			foreign = cmp.Or(foreign, b.foreign)
+			text.Include(b.part)
 		case blockAddition:
 			say(api.ToolIsAvailable(b.Tool.name()))
 		case blockRemoval:
@@ -121,19 +120,19 @@ func (m message) addTo(t *api.Turn) {
 		case "tool_use":
 			rest.Calls = append(rest.Calls, engine.Call{ID: b.ID, Name: b.Name, Arguments: string(b.Input)})
 		case "tool_result":
-			result := b.Content.Words
+			result := b.Content
 			if b.IsError || b.Status == "failed" {
-				result = "The tool failed.\n" + result
+				result.Words = "The tool failed.\n" + result.Words
 			} else if b.Status == "running" {
-				result = "The tool is still running.\n" + result
+				result.Words = "The tool is still running.\n" + result.Words
 			}
-			t.Add(engine.Message{Role: "tool", CallID: b.CallID, Content: result}, "")
+			t.Add(engine.Message{Role: "tool", CallID: b.CallID}, result)
 			hasResults = true
 		}
 	}
-	rest.Content = content.String()
+	text.Words = content.String()
 	rest.Reasoning = thoughts.String()
-	if needsWords := hasResults || m.Role == "system"; !needsWords || rest.Content != "" {
-		t.Add(rest, foreign)
+	if needsWords := hasResults || m.Role == "system"; !needsWords || text.Words != "" {
+		t.Add(rest, text)
 	}
 }

@@ -73,7 +73,7 @@ func (r request) turn() (t api.Turn, err error) {
 		}
 	}
 	if r.System.Words != "" {
-		t.Add(engine.Message{Role: "system", Content: r.System.Words}, "")
+		t.Add(engine.Message{Role: "system"}, r.System)
 	}
 	level := r.Output.Effort
 	for _, m := range withoutCleared(r.Messages) {

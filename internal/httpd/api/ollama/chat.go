@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -102,16 +103,11 @@ func (s server) chat(c *api.Conn) error {
 	}
 	t := r.turn()
 	for _, m := range r.Messages {
-		said := engine.Message{Role: m.Role, Name: cmp.Or(m.ToolName, m.Name), Content: m.Content, Reasoning: m.Thinking, CallID: m.CallID}
+		said := engine.Message{Role: m.Role, Name: cmp.Or(m.ToolName, m.Name), Reasoning: m.Thinking, CallID: m.CallID}
 		for _, call := range m.Calls {
 			said.Calls = append(said.Calls, engine.Call{ID: call.ID, Name: call.Function.Name, Arguments: string(call.Function.Arguments)})
 		}
-		var picture api.Text
-		if len(m.Images) > 0 {
-			picture = api.Unseen("images")
-			said.Content += "\n" + picture.Words
-		}
-		t.Add(said, picture.Foreign)
+		t.Add(said, withPictures(m.Content, m.Images))
 	}
 	for _, tool := range r.Tools {
 		t.Tools = append(t.Tools, tool.Function)
@@ -130,28 +126,42 @@ func (s server) chat(c *api.Conn) error {
 	})
 }
 
+// withPictures returns the content of a message. Its pictures go before its words.
+func withPictures(words string, pictures []string) (text api.Text) {
+	var parts []string
+	for _, encoded := range pictures {
+		picture := api.Picture("images", encoded, false)
+		text.Include(picture)
+		parts = append(parts, picture.Words)
+	}
+	text.Words = strings.Join(append(parts, words), "\n")
+	return text
+}
+
 func (s server) generate(c *api.Conn) error {
 	var r struct {
 		settings
-		Prompt string `json:"prompt"`
-		Suffix string `json:"suffix"`
-		System string `json:"system"`
-		Raw    bool   `json:"raw"`
+		Prompt string   `json:"prompt"`
+		Suffix string   `json:"suffix"`
+		System string   `json:"system"`
+		Raw    bool     `json:"raw"`
+		Images []string `json:"images"`
 	}
 	if err := c.Read(&r); err != nil {
 		return err
 	}
 	t := r.turn()
-	switch user := (engine.Message{Role: "user", Content: r.Prompt}); {
-	case (r.Raw || r.Suffix != "") && r.System != "":
-		return engine.Refuse("the field system cannot be used with raw or suffix, which leave out the chat template")
-	case r.Raw || r.Prompt == "" || r.Suffix != "":
+	switch {
+	case (r.Raw || r.Suffix != "") && (r.System != "" || len(r.Images) > 0):
+		return engine.Refuse("the fields system and images cannot be used with raw or suffix, which leave out the chat template")
+	case r.Raw || (r.Prompt == "" && len(r.Images) == 0) || r.Suffix != "":
 		t.Prompt = r.Prompt
 		t.FillBefore(r.Suffix)
 	case r.System != "":
-		t.Messages = []engine.Message{{Role: "system", Content: r.System}, user}
+		t.Add(engine.Message{Role: "system"}, api.Text{Words: r.System})
+		fallthrough
 	default:
-		t.Messages = []engine.Message{user}
+		t.Add(engine.Message{Role: "user"}, withPictures(r.Prompt, r.Images))
 	}
 	return s.reply(c, r.settings, t, func(m engine.Message, done bool) api.Object {
 		line := api.Object{"response": m.Content, "thinking": m.Reasoning}

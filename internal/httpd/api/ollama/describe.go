@@ -39,6 +39,9 @@ func capabilities(m inventory.Model) []string {
 	if m.Facts.Reasons || isUnknown {
 		list = append(list, "thinking")
 	}
+	if m.Facts.Sees {
+		list = append(list, "vision")
+	}
 	if m.Facts.FillsIn {
 		list = append(list, "insert")
 	}

@@ -68,7 +68,7 @@ func (r chatRequest) turn() (t api.Turn, err error) {
 		return t, err
 	}
 	for _, m := range r.Messages {
-		said := engine.Message{Role: m.Role, Name: m.Name, Content: m.Content.Words + m.Refusal, Reasoning: cmp.Or(m.ReasoningContent, m.Reasoning), CallID: m.CallID}
+		said := engine.Message{Role: m.Role, Name: m.Name, Reasoning: cmp.Or(m.ReasoningContent, m.Reasoning), CallID: m.CallID}
 		for _, call := range m.Calls {
 			made := engine.Call{ID: call.ID, Name: call.Function.Name, Arguments: string(call.Function.Arguments)}
 			if call.Custom.Name != "" {
@@ -76,7 +76,8 @@ func (r chatRequest) turn() (t api.Turn, err error) {
 			}
 			said.Calls = append(said.Calls, made)
 		}
-		t.Add(said, m.Content.Foreign)
+		m.Content.Words += m.Refusal
+		t.Add(said, m.Content)
 	}
 	limits := map[string]engine.Optional[int]{"max_tokens": r.MaxTokens, "max_completion_tokens": r.MaxCompletionTokens}
 	err = cmp.Or(t.Limit(limits), t.RefusePrefill(), r.Format.demand(&t), r.Verbosity.instruct(&t), r.offer(&t), r.Ask(&t))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -117,6 +118,9 @@ func (it item) size() int {
 	} {
 		size += len(field)
 	}
+	for _, picture := range slices.Concat(it.Content.Pictures, it.Output.Pictures) {
+		size += len(picture.File)
+	}
 	return size
 }
 
@@ -127,9 +131,8 @@ func addItems(t *api.Turn, items []item) {
 	var content, reasoning strings.Builder
 	endTurn := func() {
 		if said != nil {
-			said.Content = content.String()
 			said.Reasoning = reasoning.String()
-			t.Add(*said, "")
+			t.Add(*said, api.Text{Words: content.String()})
 		}
 		said = nil
 		content.Reset()
@@ -141,9 +144,9 @@ func addItems(t *api.Turn, items []item) {
 		reasoning.WriteString(p.Reasoning)
 		said.Append(engine.Piece{Call: p.Call})
 	}
-	other := func(m engine.Message, foreign string) {
+	other := func(m engine.Message, content api.Text) {
 		endTurn()
-		t.Add(m, foreign)
+		t.Add(m, content)
 	}
 	for _, it := range items {
 		name := qualify(it.Namespace, it.Name)
@@ -158,7 +161,7 @@ func addItems(t *api.Turn, items []item) {
 			assistant(engine.Piece{Content: it.Content.Words})
 			said.Name = it.Name
 		case kind == itemMessage:
-			other(engine.Message{Role: it.Role, Name: it.Name, Content: it.Content.Words}, it.Content.Foreign)
+			other(engine.Message{Role: it.Role, Name: it.Name}, it.Content)
 		case kind == itemReasoning:
 			assistant(engine.Piece{Reasoning: cmp.Or(it.Content.Words, it.Summary.Words)})
 		case kind == itemCall:
@@ -168,9 +171,9 @@ func addItems(t *api.Turn, items []item) {
 		case kind == itemSearchCall:
 			assistant(engine.Piece{Call: &engine.Call{ID: it.CallID, Name: toolSearch, Arguments: string(it.Arguments)}})
 		case kind == itemSearchResult:
-			other(engine.Message{Role: "tool", Name: toolSearch, CallID: it.CallID, Content: describeFound(it.Tools)}, "")
+			other(engine.Message{Role: "tool", Name: toolSearch, CallID: it.CallID}, api.Text{Words: describeFound(it.Tools)})
 		case kind == itemResult || kind == itemCustomResult:
-			other(engine.Message{Role: "tool", Name: name, CallID: it.CallID, Content: it.Output.Words}, "")
+			other(engine.Message{Role: "tool", Name: name, CallID: it.CallID}, it.Output)
 		}
 	}
 	endTurn()

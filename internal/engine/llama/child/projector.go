@@ -1,0 +1,148 @@
+//go:build (linux || darwin || windows) && (amd64 || arm64)
+
+package child
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"structs"
+
+	"github.com/ebitengine/purego"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
+)
+
+// A projector turns pictures into the model's input, by means of llama.cpp's library mtmd. That divides a picture into chunks:
+// tiles, which are encoded, and the tokens that the model expects around them.
+type projector struct {
+	handle uintptr
+	// layouts remembers the pictures of recent prompts by their marks, so that a later turn need not decode them.
+	layouts map[string]layout
+
+	defaults    func() projectorParams
+	load        func(path string, _ modelHandle, _ projectorParams) uintptr
+	setLogger   func(callback, _ uintptr)
+	newBitmap   func(width, height uint32, rgb []byte) uintptr
+	freeBitmap  func(uintptr)
+	newChunks   func() uintptr
+	freeChunks  func(uintptr)
+	divide      func(handle, chunks uintptr, _ *projectorText, bitmaps *uintptr, count uint64) int32
+	chunkCount  func(chunks uintptr) uint64
+	chunkAt     func(chunks uintptr, i uint64) uintptr
+	textOf      func(chunk uintptr, count *uint64) *token
+	cellsOf     func(chunk uintptr) uint64
+	positionsOf func(chunk uintptr) int32
+	encode      func(handle, chunk uintptr) int32
+	encoded     func(handle uintptr) *float32
+	decodeTile  func(handle uintptr, _ contextHandle, chunk uintptr, encoded *float32, position, sequence, batchTokens int32, next *int32) int32
+}
+
+// projectorParams mirrors the C type struct mtmd_context_params.
+type projectorParams struct {
+	_                    structs.HostLayout
+	useGPU, printTimings bool
+	threads              int32
+	oldMarker, marker    *byte
+	attention            int32
+	warmUp               bool
+	limits               [2]int32
+	hook                 [2]uintptr
+}
+
+// projectorText mirrors the C type struct mtmd_input_text.
+type projectorText struct {
+	_                        structs.HostLayout
+	text                     *byte
+	addSpecial, parseSpecial bool
+}
+
+// receiveProjector takes the next part of the projector's file. mtmd reads only files, so the parts are joined in one that is in memory.
+func (m *model) receiveProjector(part ipc.ProjectorPart) (err error) {
+	m.freeUp(2 * int64(len(part.Data)))
+	if m.projector != nil {
+		return nil
+	}
+	if m.projectorPath == "" {
+		if m.projectorPath, m.dropProjectorFile, err = hollowFile(nil, 0); err != nil {
+			return err
+		}
+	}
+	f, err := os.OpenFile(m.projectorPath, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if _, err := f.WriteAt(part.Data, part.Offset); err != nil || part.Offset+int64(len(part.Data)) < part.FileBytes {
+		return err
+	}
+	m.freeUp(part.FileBytes)
+	m.projector, err = m.loadProjector()
+	m.dropProjectorFile()
+	m.projectorPath = ""
+	return err
+}
+
+func (m *model) loadProjector() (*projector, error) {
+	find, err := loadMtmd(m.Settings.Libraries)
+	if err != nil {
+		return nil, err
+	}
+	p := &projector{layouts: make(map[string]layout)}
+	err = bind(find, map[string]any{
+		"mtmd_context_params_default":      &p.defaults,
+		"mtmd_init_from_file":              &p.load,
+		"mtmd_helper_log_set":              &p.setLogger,
+		"mtmd_bitmap_init":                 &p.newBitmap,
+		"mtmd_bitmap_free":                 &p.freeBitmap,
+		"mtmd_input_chunks_init":           &p.newChunks,
+		"mtmd_input_chunks_free":           &p.freeChunks,
+		"mtmd_tokenize":                    &p.divide,
+		"mtmd_input_chunks_size":           &p.chunkCount,
+		"mtmd_input_chunks_get":            &p.chunkAt,
+		"mtmd_input_chunk_get_tokens_text": &p.textOf,
+		"mtmd_input_chunk_get_n_tokens":    &p.cellsOf,
+		"mtmd_input_chunk_get_n_pos":       &p.positionsOf,
+		"mtmd_encode_chunk":                &p.encode,
+		"mtmd_get_output_embd":             &p.encoded,
+		"mtmd_helper_decode_image_chunk":   &p.decodeTile,
+	})
+	if err != nil {
+		return nil, err
+	}
+	p.setLogger(purego.NewCallback(m.log), 0)
+	params := p.defaults()
+	params.useGPU = false // The plan has given the GPU's memory to the model.
+	params.printTimings = false
+	params.threads = int32(m.threads)
+	params.marker = m.cString(pictureMarker)
+	if p.handle = p.load(m.projectorPath, m.handle, params); p.handle == 0 {
+		return nil, engine.Refuse("this model cannot be shown an image: %v", m.failure("load its projector"))
+	}
+	return p, nil
+}
+
+// pictureMarker is the text that mtmd is given in place of a prompt, so that its chunks are those of the picture alone.
+const pictureMarker = "<picture>"
+
+// loadMtmd loads mtmd from the folder of the libraries. It looks beside itself for the others, by the names that they have in its own
+// build. So it is opened in a private folder, in which those names are links to the libraries that are already loaded.
+func loadMtmd(dir string) (symbolFinder, error) {
+	links, err := os.MkdirTemp("", "kestrel-mtmd-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(links)
+	main, _ := libs.MainIn(dir)
+	name := filepath.Base(main)
+	for link, target := range map[string]string{
+		libs.PicturesFile: libs.PicturesFile, "libllama.so.0": name, "libggml.so.0": strings.Replace(name, "llama", "ggml", 1), "libggml-base.so.0": "libggml-base.so",
+	} {
+		if err := os.Symlink(filepath.Join(dir, target), filepath.Join(links, link)); err != nil {
+			return nil, err
+		}
+	}
+	return loadIntact(filepath.Join(links, libs.PicturesFile))
+}
