@@ -69,7 +69,7 @@ test-deps:
 	scripts/install-chat-templates.sh
 	scripts/install-client-packages.sh
 	scripts/install-trained-models.sh
-	XDG_STATE_HOME=$(HOME)/.cache CGO_ENABLED=0 go run ./cmd/kestrel engine install --if-missing
+	XDG_STATE_HOME=$(HOME)/.cache CGO_ENABLED=0 go run ./cmd/kestrel engine install --if-missing $(if $(filter linux/amd64,$(shell go env GOOS)/$(shell go env GOARCH)),--pictures)
 
 lint: $(GOLANGCI_LINT) ## Check style, that packages import only downwards, and that no large type grows.
 	$(GOLANGCI_LINT) run
