@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -20,6 +22,8 @@ type distantWeights struct {
 	// the slice arrives only when it is acquired.
 	patience int
 
+	// mu guards the fields below while several chats run.
+	mu sync.Mutex
 	// calls counts the calls of Expect that have needed each slice.
 	calls    map[int]int
 	acquired map[int]bool
@@ -36,6 +40,8 @@ func newDistantWeights(t testing.TB, path string, patience int) *distantWeights 
 }
 
 func (w *distantWeights) Expect(_ context.Context, needed, guessed []int) (absent []int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	for _, slice := range needed {
 		w.calls[slice]++
 	}
@@ -48,12 +54,14 @@ func (w *distantWeights) Expect(_ context.Context, needed, guessed []int) (absen
 }
 
 func (w *distantWeights) Acquire(ctx context.Context, ask []int) (func(), error) {
+	w.mu.Lock()
 	for _, slice := range ask {
 		if w.guessed[slice] && !w.acquired[slice] {
 			w.foreseen++
 		}
 		w.acquired[slice] = true
 	}
+	w.mu.Unlock()
 	return w.localWeights.Acquire(ctx, ask)
 }
 
@@ -140,4 +148,52 @@ func TestDraftsOfATrainedModelForeseeItsPicks(t *testing.T) {
 			t.Errorf("with NoDraft %v, %d of %d guesses were right", noDraft, w.foreseen, len(w.guessed))
 		}
 	}
+}
+
+// oneStuckChat makes the first download of experts wait until it is released.
+type oneStuckChat struct {
+	*distantWeights
+	passed          atomic.Bool
+	stuck, released chan struct{}
+}
+
+func (w *oneStuckChat) Acquire(ctx context.Context, ask []int) (func(), error) {
+	if ask[0] >= w.Dense() && !w.passed.Swap(true) {
+		close(w.stuck)
+		<-w.released
+	}
+	return w.distantWeights.Acquire(ctx, ask)
+}
+
+// One chat waits in the midst of a pass while a second drafts. Then both go on beside a third, and draft whenever the others wait.
+func TestADraftBesideOtherChatsLeavesNoTrace(t *testing.T) {
+	t.Parallel()
+	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Experts: 96}.Write(t)
+	cfg := onCPU(t)
+	cfg.Parallel = 3
+	whole := closing(t, llama.NewFile(cfg, path))
+	w := &oneStuckChat{distantWeights: newDistantWeights(t, path, 7), stuck: make(chan struct{}), released: make(chan struct{})}
+	w.maxAsk = w.Len()
+	e := closing(t, llama.New(cfg, w.Manifest, w))
+	var chats sync.WaitGroup
+	begin := func(prompt string) {
+		want := chat(t, whole, sampled(prompt))
+		chats.Go(func() {
+			if got, err := try(t.Context(), e, sampled(prompt)); err != nil || got != want {
+				t.Errorf("%q gave %v, %v; want %v", prompt, got, err, want)
+			}
+		})
+	}
+	begin("1")
+	<-w.stuck
+	second := sampled("Hi")
+	second.MaxTokens = 8
+	expect(t, e, second, chat(t, whole, second))
+	if !w.sawADraft() {
+		t.Error("no draft was made beside the waiting chat")
+	}
+	begin("?")
+	begin("Z")
+	close(w.released)
+	chats.Wait()
 }

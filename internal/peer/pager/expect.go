@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -11,30 +12,80 @@ import (
 // minGuesses is how many guessed slices must fit on the disk for an engine's draft to be worth computing.
 const minGuesses = 8
 
-// expectations are the slices that are being fetched because an engine has said that it is about to acquire them.
-type expectations struct {
-	mu sync.Mutex
-	// chat is the context of the chat that the fetches belong to.
-	chat context.Context
-	// claims holds, by slice, the function that cancels each fetch.
+// draftShare is the share of a full cache that may be cleared for one draft's guesses.
+const draftShare = 0.25
+
+// An expectation is what the engine of one chat has said that it is about to acquire.
+type expectation struct {
+	chat            context.Context
+	needed, guessed []int
+	// claims holds, by slice, the function that cancels each fetch of a needed one.
 	claims map[int]context.CancelFunc
+}
+
+// expectations holds those of all the chats with a model.
+type expectations struct {
+	mu    sync.Mutex
+	chats []*expectation
+	// evicting means that the running turns have needed a slice for which there was no free room.
+	evicting atomic.Bool
 }
 
 // Expect implements engine.Cache. The exchange decides which of the guessed slices are worth fetching.
 func (p *Pager) Expect(ctx context.Context, needed, guessed []int) (absent []int) {
-	if !p.cfg.Store.Room.Fits(int64(len(needed)+minGuesses) * p.expertBytes) {
+	absent = p.absent(slices.Concat(needed, guessed))
+	if !p.cfg.Store.Room.Fits(int64(len(needed)+minGuesses)*p.expertBytes) && !p.makeRoomForDraft(ctx, len(p.absent(needed)), absent) {
 		return nil
 	}
-	p.cfg.Exchange.Drafted(p.cfg.Manifest.ID(), asIndexes(needed), asIndexes(guessed))
-	needed = p.absent(needed)
-	p.claimOnly(ctx, needed)
-	return slices.Concat(needed, p.absent(guessed))
+	all := &p.expected
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	own := all.of(ctx)
+	own.needed = needed
+	own.guessed = guessed
+	var allNeeded, allGuessed []uint32
+	for _, e := range all.chats {
+		allNeeded = appendIndexes(allNeeded, e.needed)
+		allGuessed = appendIndexes(allGuessed, e.guessed)
+	}
+	p.cfg.Exchange.Drafted(p.cfg.Manifest.ID(), allNeeded, allGuessed)
+	p.claimOnly(own, p.absent(needed))
+	return absent
 }
 
-func asIndexes(numbers []int) []uint32 {
-	indexes := make([]uint32, len(numbers))
-	for i, number := range numbers {
-		indexes[i] = uint32(number)
+// makeRoomForDraft evicts for the first of a draft's absent slices, which begin with the needed ones, and reports whether any guess
+// can be stored. It does so only once the turn has had to evict anyway. A turn that fits on the disk loses none of its own slices.
+func (p *Pager) makeRoomForDraft(ctx context.Context, needed int, absent []int) bool {
+	if !p.cfg.Store.Room.Fits(int64(needed) * p.expertBytes) {
+		p.expected.evicting.Store(true)
+	}
+	capacity := p.MaxAsk()
+	room := int(draftShare * float64(capacity))
+	p.mu.Lock()
+	if spare := capacity - (len(p.claimed) - p.cfg.Manifest.Dense()); spare >= needed {
+		room = min(room, spare)
+	}
+	p.mu.Unlock()
+	return p.expected.evicting.Load() && room >= needed+minGuesses && p.makeRoom(ctx, absent[:min(room, len(absent))]) == nil
+}
+
+// of returns a chat's expectation, and forgets those of the chats that have ended.
+func (all *expectations) of(chat context.Context) *expectation {
+	all.chats = slices.DeleteFunc(all.chats, func(e *expectation) bool { return e.chat.Err() != nil })
+	if i := slices.IndexFunc(all.chats, func(e *expectation) bool { return e.chat == chat }); i >= 0 {
+		return all.chats[i]
+	}
+	e := &expectation{chat: chat, claims: map[int]context.CancelFunc{}}
+	all.chats = append(all.chats, e)
+	return e
+}
+
+// appendIndexes adds those of some slices to a list that it lacks.
+func appendIndexes(indexes []uint32, numbers []int) []uint32 {
+	for _, number := range numbers {
+		if !slices.Contains(indexes, uint32(number)) {
+			indexes = append(indexes, uint32(number))
+		}
 	}
 	return indexes
 }
@@ -49,14 +100,7 @@ func (p *Pager) absent(indexes []int) (absent []int) {
 }
 
 // claimOnly starts to fetch the slices that the engine needs, and cancels the fetches of those that it needed before.
-func (p *Pager) claimOnly(chat context.Context, needed []int) {
-	e := &p.expected
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.chat != chat { // This is a new chat, and the earlier chat's fetches have ended with it.
-		e.chat = chat
-		e.claims = map[int]context.CancelFunc{}
-	}
+func (p *Pager) claimOnly(e *expectation, needed []int) {
 	for index, cancel := range e.claims {
 		if !slices.Contains(needed, index) {
 			cancel()
@@ -65,7 +109,7 @@ func (p *Pager) claimOnly(chat context.Context, needed []int) {
 	}
 	for _, index := range needed {
 		if e.claims[index] == nil {
-			e.claims[index] = p.claim(chat, index)
+			e.claims[index] = p.claim(e.chat, index)
 		}
 	}
 }

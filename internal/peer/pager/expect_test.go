@@ -100,3 +100,71 @@ func TestAGuessEvictsNothing(t *testing.T) {
 		s.expectOpen(t, nil)
 	})
 }
+
+func TestTheDraftsOfTwoChatsAreBothFetched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, p := newSlowPager(t, 100)
+		first, end := context.WithCancel(t.Context())
+		p.Expect(first, []int{2}, []int{3, 4})
+		p.Expect(t.Context(), []int{5}, []int{4, 6})
+		s.expectOpen(t, map[uint32]wire.Class{2: wire.ClassDemand, 5: wire.ClassDemand})
+		if !slices.Equal(s.guessed, []uint32{3, 4, 6}) {
+			t.Errorf("the exchange was told of the guesses %v", s.guessed)
+		}
+		end()
+		p.Expect(t.Context(), []int{6}, []int{7})
+		s.expectOpen(t, map[uint32]wire.Class{6: wire.ClassDemand})
+		if !slices.Equal(s.guessed, []uint32{7}) {
+			t.Errorf("after one chat has ended, the guesses are %v", s.guessed)
+		}
+	})
+}
+
+func span(from, to int) (indexes []int) {
+	for i := from; i < to; i++ {
+		indexes = append(indexes, i)
+	}
+	return indexes
+}
+
+// The cache holds the dense slice and 60 experts. An earlier turn has filled it.
+func TestInAFullCacheADraftTakesRoomOnlyFromWhatTheTurnCanSpare(t *testing.T) {
+	for name, c := range map[string]struct {
+		// used counts the experts that the turn has used, and room is for how many slices the draft should clear room.
+		used, room int
+	}{
+		"a turn that has used little":       {used: 10, room: 15},
+		"one that has nearly filled it":     {used: 50, room: 10},
+		"one with no room left for guesses": {used: 55},
+		"one that does not fit anyway":      {used: 60, room: 15},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := &slowSwarm{swarm: newSwarmOf(t, 128, 61), open: map[uint32]wire.Class{}}
+				if err := s.swarm.Fetch(t.Context(), wire.ClassDemand, s.manifest.RefsOf(span(0, 61))...); err != nil {
+					t.Fatal(err)
+				}
+				filler := pager.NewFiller(pager.FillerConfig{Exchange: s, Store: s.store})
+				p, err := pager.New(pager.Config{Manifest: s.manifest, Store: s.store, Exchange: s, Trackers: s, Filler: filler})
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer p.Turn()()
+				own := span(0, 1+c.used)
+				release, err := p.Acquire(t.Context(), own)
+				if err != nil {
+					t.Fatal(err)
+				}
+				release()
+				drafts := p.Expect(t.Context(), []int{70}, span(71, 110)) != nil
+				cleared := len(slices.DeleteFunc(span(0, 61), func(i int) bool { return p.Ready([]int{i}) }))
+				if cleared != c.room || drafts != (c.room > 0) {
+					t.Errorf("it cleared room for %d slices, want %d; drafts: %v", cleared, c.room, drafts)
+				}
+				if c.used < 60 && !p.Ready(own) {
+					t.Error("the turn has lost a slice that it used")
+				}
+			})
+		})
+	}
+}

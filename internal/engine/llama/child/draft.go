@@ -14,7 +14,7 @@ import (
 // expert.
 const draftTokens = 4
 
-var errDraftOver = errors.New("computing ahead to guess the next experts was stopped, because the experts that the reply was waiting for have arrived")
+var errDraftOver = errors.New("computing ahead to guess the next experts was stopped, because the experts that the reply was waiting for have arrived, or another chat is ready")
 
 // An expecter starts to prefetch the slices that a pass needs and those that later passes are
 // guessed to need, replacing the lists of the call before. The guesses are in the order in which
@@ -31,10 +31,12 @@ type expecter func(needed, guessed []int) (absent []int)
 // fetched early, and never the reply. journal/drafting-ahead.md says how often it is right, and
 // what that gains.
 type drafter struct {
-	slot    *slot
-	expect  expecter
-	guesses guesses
-	payoff  payoff
+	slot   *slot
+	expect expecter
+	// mustGiveWay reports whether another chat could compute during the wait, which is a better use of it than a draft.
+	mustGiveWay func() bool
+	guesses     guesses
+	payoff      payoff
 
 	// position is the position in the conversation of the token that the current pass computes.
 	position int
@@ -53,11 +55,9 @@ type drafter struct {
 }
 
 // canDraft reports whether this model can run drafts and undo them exactly. A recurrent model with
-// a sliding window cannot, because restoring a checkpoint reorders the window's tokens. Nor can a
-// model with experts on a GPU, because the GPU's gate would wait for whatever a draft picked.
+// a sliding window cannot, because restoring a checkpoint reorders the window's tokens.
 func (s *slot) canDraft() bool {
-	expertsOnGPU := s.firstGPUExperts < s.layers-1
-	return s.experts != nil && !s.Settings.NoDraft && !s.kv.reloadsWindow() && !expertsOnGPU
+	return s.experts != nil && !s.Settings.NoDraft && !s.kv.reloadsWindow()
 }
 
 // active reports whether the current pass is a draft. It returns false for a nil drafter.
@@ -131,17 +131,22 @@ func (d *drafter) undo(position int, checkpoint []byte) error {
 	return nil
 }
 
-// notePicks is called with the experts that a layer picked, before they are used. It reports
-// whether the pass is a draft, in which case the caller must not wait for absent experts.
-func (d *drafter) notePicks(picked []int) (isDraft bool, err error) {
-	arena := d.slot.experts.arena
-	lacking := arena.lacking(picked)
+// noteLacking is called with the experts that a layer picked, before they are used, and those of them that are not in memory.
+// It reports whether the pass is a draft, in which case the caller must not wait for those. On a GPU they read as zeros already.
+func (d *drafter) noteLacking(picked, lacking []int) (isDraft bool, err error) {
 	if d.active() {
 		err = d.guess(lacking)
 	} else {
 		d.consider(picked, lacking)
 	}
-	if err != nil || !d.active() {
+	return err == nil && d.active(), err
+}
+
+// notePicks is noteLacking for a layer whose experts are in RAM. In a draft it has the absent ones read as zeros.
+func (d *drafter) notePicks(picked []int) (isDraft bool, err error) {
+	arena := d.slot.experts.arena
+	lacking := arena.lacking(picked)
+	if isDraft, err := d.noteLacking(picked, lacking); !isDraft {
 		return false, err
 	}
 	if err := d.removeBlanks(); err != nil {
@@ -168,21 +173,21 @@ func (d *drafter) consider(picked, lacking []int) {
 		return
 	}
 	d.stalled = true
-	if d.canUndo {
+	if d.canUndo && !d.mustGiveWay() {
 		d.awaited = awaited
 		d.turnedAt = time.Now()
 	}
 }
 
 // guess prefetches the experts that a draft picked and that are not in memory. It returns
-// errDraftOver if the awaited experts have arrived.
+// errDraftOver if the awaited experts have arrived, or the draft must give way.
 func (d *drafter) guess(lacking []int) error {
 	fresh := d.guesses.add(d.position, without(lacking, d.awaited))
 	absent := d.expect(d.awaited, d.guesses.slices())
 	// Leave out the guessed experts that are already on the disk. Guessing them causes no download,
 	// so they should count as neither right nor wrong guesses.
 	d.guesses.remove(without(fresh, absent))
-	if len(among(d.awaited, absent)) == 0 {
+	if len(among(d.awaited, absent)) == 0 || d.mustGiveWay() {
 		return errDraftOver
 	}
 	return nil

@@ -118,6 +118,11 @@ func (g *gpuGate) watch(b *backend, whole *graph, r routing) error {
 	if err != nil {
 		return err
 	}
+	if g.drafter != nil {
+		if isDraft, err := g.drafter.noteLacking(wanted, g.resident.missing(wanted)); isDraft || err != nil {
+			return err
+		}
+	}
 	return g.resident.ensure(wanted)
 }
 
@@ -126,6 +131,9 @@ func (g *gpuGate) watch(b *backend, whole *graph, r routing) error {
 // pass, lets the log and the logits be copied from the GPU together.
 func (g *gpuGate) audit() error {
 	defer g.log.reset()
+	if g.drafter.active() { // A draft is taken back, and none of its tokens reaches the reply.
+		return nil
+	}
 	for layer, picks := range g.log.read() {
 		used, err := g.slicesOf(layer, picks)
 		if err != nil {

@@ -46,7 +46,7 @@ func (s *slot) decodeOnGPU(tokens []token) error {
 		s.kv.undo = nil
 	}
 	s.cleanPasses++
-	clean := err == nil && !g.inDryRun && g.resident.uploads == uploads
+	clean := err == nil && !g.inDryRun && !g.drafter.active() && g.resident.uploads == uploads
 	if !clean {
 		s.cleanPasses = 0
 	}

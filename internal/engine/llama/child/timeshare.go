@@ -59,11 +59,11 @@ func (t *timeshare) leave() {
 	t.suspend()
 }
 
-// alone reports whether there is no command but the caller's.
-func (t *timeshare) alone() bool {
+// contended reports whether another command is ready to compute.
+func (t *timeshare) contended() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.members <= 1
+	return len(t.ready) > 0
 }
 
 // empty reports whether there is no command at all.
