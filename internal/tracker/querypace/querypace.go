@@ -13,12 +13,13 @@ import (
 )
 
 const (
-	// busyShare is the share of the uplink that answers get while the seed could use all of it.
-	busyShare = 0.04
+	// busyShare is the share of the uplink that answers get while the seed could use all of it. A newcomer's first answers
+	// come on top of it, since nothing has told it to pause yet.
+	busyShare = 0.01
 	// idleShare is the share that answers get of the uplink that the seed leaves unused.
 	idleShare = 0.5
 	// burst is how many seconds' worth of their rate the answers may save up, so that a few chats never have to pause.
-	burst = 10 * time.Second
+	burst = 40 * time.Second
 	// activeFor is how long a network keeps its equal share after its pause has ended.
 	activeFor = 10 * time.Second
 	// packetBytes is about what the headers of an answer's packet add to it.
