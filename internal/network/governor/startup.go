@@ -41,4 +41,9 @@ func (c *controller) startupRate(now time.Duration, delivered float64) float64 {
 }
 
 // upRate returns the bytes a second that all connections together may send.
-func (g *Governor) upRate() float64 { return max(g.up.rate, g.startupUp) }
+func (g *Governor) upRate() float64 { return g.lessOverhead(max(g.up.rate, g.startupUp)) }
+
+// lessOverhead returns what is left of an uplink's rate for writes.
+func (g *Governor) lessOverhead(rate float64) float64 {
+	return max(rate-g.overhead.rate, min(rate, g.up.minRate))
+}

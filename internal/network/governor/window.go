@@ -13,6 +13,12 @@ const (
 	minWindowBytes = 8 * packetBytes
 	// catchUp is how many times its allowance a sender with a window may send at, to make up for the time that this was closed.
 	catchUp = 1.15
+
+	// A node that delays its acknowledgements sends one for every AckEveryPackets, or after AckDelay. It does so while it uploads,
+	// and downloads ackRatio times as much. See journal/thin-uplinks.md.
+	AckEveryPackets = 24
+	AckDelay        = 25 * time.Millisecond
+	ackRatio        = 2
 )
 
 // A window holds what a connection's limit on the bytes in flight is worked out from.
@@ -20,7 +26,8 @@ type window struct {
 	// inFlightBytes stays zero if the transport does not count them.
 	inFlightBytes int
 	// peerUpQueue is the queueing delay that the peer reports for its uplink.
-	peerUpQueue time.Duration
+	peerUpQueue    time.Duration
+	peerDelaysAcks bool
 }
 
 // SetInFlight records how many bytes have been sent to the peer, and are neither acknowledged nor lost.
@@ -29,7 +36,21 @@ func (p *Peer) SetInFlight(bytes int) { p.window.inFlightBytes = bytes }
 // windowIsFull reports whether all that a peer's allowance covers is in flight.
 func (g *Governor) windowIsFull(p *Peer) bool {
 	roundTrip := p.acks.base.min + g.up.queue + p.window.peerUpQueue + windowSlack
-	return float64(p.window.inFlightBytes) > max(p.allowed*roundTrip.Seconds(), minWindowBytes)
+	covered := p.allowed * roundTrip.Seconds()
+	if p.window.peerDelaysAcks {
+		covered += min(p.allowed*AckDelay.Seconds(), AckEveryPackets*packetBytes)
+	}
+	return float64(p.window.inFlightBytes) > max(covered, minWindowBytes)
+}
+
+// DelaysAcks reports whether the transport is to acknowledge weights only every AckDelay or AckEveryPackets.
+func (g *Governor) DelaysAcks() bool { return g.delaysAcks }
+
+// acksCompete reports whether acknowledgements take a noticeable share of an uplink that weights could use. Otherwise
+// they are not worth delaying, since a lost packet is then sent again later.
+func (g *Governor) acksCompete(now time.Duration) bool {
+	sending := g.up.rateOver(time.Second, now)
+	return sending > g.up.rate/2 && g.down.rateOver(time.Second, now) > ackRatio*sending
 }
 
 // allowedRate returns the highest rate at which a peer's allowance lets this node send.

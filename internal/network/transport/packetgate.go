@@ -62,7 +62,11 @@ func (g *packetGate) admits(packet []byte, mayWait bool) bool {
 	case !q.established.Load():
 		q.handshakePackets++
 		return q.handshakePackets <= maxHandshakePackets
-	case q.waiting.Add(1) >= fullQueue && mayWait:
+	}
+	q.payloadBytes.Add(int64(max(0, len(packet)-packetOverhead)))
+	waiting := q.waiting.Add(1)
+	q.hold.noteArrived(len(packet))
+	if waiting >= fullQueue && mayWait {
 		q.awaitRoom()
 	}
 	return true
@@ -111,6 +115,9 @@ type packetQueue struct {
 	handshakePackets int
 	waiting          atomic.Int32
 	drained          chan struct{}
+	// payloadBytes estimates the bytes that have arrived for the stream, in whatever order.
+	payloadBytes atomic.Int64
+	hold         ackHold
 	// ids holds the connection's ids by their sequence numbers. Only the connection's own goroutine uses it.
 	ids map[uint64]quic.ConnectionID
 }
@@ -120,6 +127,7 @@ const diallersID = 1 << 63
 
 func (q *packetQueue) join(g *packetGate) {
 	q.gate = g
+	q.hold.wake = make(chan struct{}, 1)
 	q.drained = make(chan struct{}, 1)
 	q.ids = make(map[uint64]quic.ConnectionID)
 }
@@ -147,6 +155,7 @@ func (q *packetQueue) noteHandled() {
 
 // noteSent learns the ids that a packet gives the peer. The library reports it before it leaves.
 func (q *packetQueue) noteSent(packet *qlog.PacketSent) {
+	q.hold.noteSent(&q.waiting)
 	if packet.Header.PacketType == qlog.PacketTypeInitial {
 		q.addID(0, packet.Header.SrcConnectionID)
 	}

@@ -57,11 +57,15 @@ type quicGuard struct {
 	// paced is the connection, once the governor controls it.
 	paced atomic.Pointer[QUICConn]
 	queue packetQueue
+	// overheadBytes counts what the short packets that have been sent took of the link, apart from their data.
+	overheadBytes atomic.Int64
 
 	// Only the QUIC connection's own goroutine uses the fields below, until the guard has tripped.
 
 	timer        packetTimer
 	cryptoFrames int
+	// messageEnd is where the last message that is known to be complete ends. Until it has been read, a packet of it may be missing.
+	messageEnd int64
 	// frames lists the stream's frames that may be unread.
 	frames []frameSpan
 	// framesWeight is the sum of those frames' weights.
@@ -110,6 +114,9 @@ func (g *quicGuard) RecordEvent(event qlogwriter.Event) {
 	case qlog.PacketSent:
 		g.meter.current().sentUDP(packet.Raw.Length, g.peer)
 		g.timer.sent(packet)
+		if packet.Raw.Length < minBulkBytes {
+			g.overheadBytes.Add(int64(overheadOf(&packet)))
+		}
 		g.queue.noteSent(&packet)
 	case qlog.PacketDropped:
 		g.queue.noteHandled()
@@ -120,13 +127,31 @@ func (g *quicGuard) RecordEvent(event qlogwriter.Event) {
 			g.retried.Store(true)
 		}
 		roundTrip := g.timer.received(packet.Frames)
-		if conn := g.paced.Load(); conn != nil {
+		conn := g.paced.Load()
+		if conn != nil {
 			conn.noteRoundTrip(roundTrip)
 		}
 		if g.tripped.Err() == nil && !g.allows(packet.Frames) {
 			g.end()
 		}
+		switch {
+		case packet.Raw.Length < minBulkBytes && slices.ContainsFunc(packet.Frames, carriesData):
+			g.messageEnd = g.highest.Load()
+		case packet.Raw.Length >= minBulkBytes && conn != nil && g.read.Load() >= g.messageEnd:
+			g.queue.hold.wait()
+		}
 	}
+}
+
+// overheadOf returns what a packet takes of the link, beyond the stream's data in it.
+func overheadOf(packet *qlog.PacketSent) int {
+	bytes := packet.Raw.Length + ipv4HeaderBytes + udpHeaderBytes
+	for _, frame := range packet.Frames {
+		if f, ok := frame.Frame.(*qlog.StreamFrame); ok {
+			bytes -= int(f.Length)
+		}
+	}
+	return bytes
 }
 
 // end has the connection closed. Only the connection's own goroutine calls it.

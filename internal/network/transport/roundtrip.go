@@ -21,11 +21,12 @@ type packetTimer struct {
 	sentAt time.Time
 }
 
+func carriesData(f qlog.Frame) bool {
+	_, ok := f.Frame.(*qlog.StreamFrame)
+	return ok
+}
+
 func (t *packetTimer) sent(packet qlog.PacketSent) {
-	carriesData := func(f qlog.Frame) bool {
-		_, ok := f.Frame.(*qlog.StreamFrame)
-		return ok
-	}
 	if t.sentAt.IsZero() && slices.ContainsFunc(packet.Frames, carriesData) {
 		*t = packetTimer{number: packet.Header.PacketNumber, sentAt: time.Now()}
 	}
