@@ -23,7 +23,7 @@ func startDonor(ctx context.Context, p *volunteer.Process) (*node.Donor, error) 
 	}
 	usual := debug.SetGCPercent(largeDonorGCPercent)
 	donor, err := p.StartDonor(ctx)
-	if err != nil || len(donor.Store().List()) < manySlices {
+	if err != nil || donor.Store().Len() < manySlices {
 		debug.SetGCPercent(usual)
 	}
 	return donor, err

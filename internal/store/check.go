@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -46,7 +45,7 @@ func (c *Checker) CheckOnly(ctx context.Context, hashes []manifest.Hash) error {
 		}
 	}
 	if first == nil {
-		found := slices.DeleteFunc(slices.Clone(hashes), func(h manifest.Hash) bool { return !c.writtenAt(h).IsZero() })
+		found := slices.DeleteFunc(slices.Clone(hashes), func(h manifest.Hash) bool { return c.wrote(h) })
 		first = s.found.syncStored(ctx, found...)
 	}
 	return cmp.Or(s.watchers.awaitDelivery(ctx), first)
@@ -68,14 +67,12 @@ func (c *Checker) Scrub(ctx context.Context, period time.Duration) {
 	// finishes its pass early, and soon gets to the slices that have arrived meanwhile.
 	const minSteps = 100
 	for {
-		hashes := s.List()
+		count := s.Len()
 		usedBytes, _ := s.Room.Usage()
-		meanBytes := usedBytes / int64(max(len(hashes), 1))
-		pause := max(period/time.Duration(max(len(hashes), minSteps)), time.Duration(meanBytes)*(time.Second/scrubBytesPerS))
-		// Shuffle the slices. In a fixed order, a machine that never stays up for a whole period
-		// would never check the last ones.
-		rand.Shuffle(len(hashes), func(i, j int) { hashes[i], hashes[j] = hashes[j], hashes[i] })
-		for _, hash := range hashes {
+		meanBytes := usedBytes / int64(max(count, 1))
+		pause := max(period/time.Duration(max(count, minSteps)), time.Duration(meanBytes)*(time.Second/scrubBytesPerS))
+		// The order is random, or a machine that never stays up for a whole period would never check the last ones.
+		for hash := range s.All {
 			if err := s.Verify(hash); Inconclusive(err) {
 				s.opts.Log.Warn("a stored slice could not be read for its routine check; it will be checked again later", "err", err)
 			}
@@ -125,7 +122,7 @@ func Inconclusive(err error) bool {
 func (c *Checker) WatchFiles(ctx context.Context, period time.Duration) {
 	s := c.store
 	for first := true; ; first = false {
-		for _, hash := range s.List() {
+		for hash := range s.All {
 			e, before := c.lastWatched(hash)
 			at, err := s.Modified(hash)
 			// The files that are there at the start are left to Check.
@@ -133,7 +130,7 @@ func (c *Checker) WatchFiles(ctx context.Context, period time.Duration) {
 			looksAgain := suspect && (Inconclusive(s.Verify(hash)) || s.found.syncStored(ctx, hash) != nil)
 			if e != nil && !looksAgain {
 				s.mu.Lock()
-				e.watchedNs = at.UnixNano()
+				e.soundAtNs = at.UnixNano()
 				s.mu.Unlock()
 			}
 		}
@@ -153,18 +150,16 @@ func (c *Checker) lastWatched(hash manifest.Hash) (_ *entry, unixNs int64) {
 	if e == nil {
 		return nil, 0
 	}
-	return e, cmp.Or(e.watchedNs, e.written.UnixNano())
+	return e, e.soundAtNs
 }
 
-// writtenAt returns the time that a slice's file had when the store finished it, or zero if that is not known.
-func (c *Checker) writtenAt(hash manifest.Hash) (written time.Time) {
+// wrote reports whether the store has written a slice's file itself, in this run.
+func (c *Checker) wrote(hash manifest.Hash) bool {
 	s := c.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if e := s.index.entries[hash]; e != nil {
-		written = e.written
-	}
-	return written
+	e := s.index.entries[hash]
+	return e != nil && e.written
 }
 
 // takeInStrays verifies the finished files that the index lacks, and adds the sound ones. They appear

@@ -327,7 +327,8 @@ func (c *committer) syncAndRename(e *entry) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e.renamed = err == nil
-	e.written = written
+	e.written = !written.IsZero()
+	e.soundAtNs = written.UnixNano()
 	e.synced = synced
 	return err
 }

@@ -1,11 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"container/list"
 	"errors"
 	"io/fs"
 	"os"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -41,8 +41,8 @@ type entry struct {
 	// Store.mu guards all of the fields below.
 
 	have manifest.ChunkSet
-	// unverified holds the chunks that Unverified.Keep has saved. If there are any, the entry is abandoned and have is empty.
-	unverified manifest.ChunkSet
+	// unverified holds the chunks that Unverified.Keep has saved, or is nil if there are none. Otherwise the entry is abandoned and have is empty.
+	unverified *manifest.ChunkSet
 	state      state
 	// renamed means that the file has its final name. Changing it requires Store.namesMu as well as
 	// Store.mu.
@@ -53,10 +53,10 @@ type entry struct {
 	optional bool
 	// hidesUse means that only a pull counts as a use of the slice. See Options.HideUse.
 	hidesUse bool
-	// written is the time that the file had when the store had finished writing it. It is zero if that is not known.
-	written time.Time
-	// watchedNs is the time that the file had when Checker.WatchFiles last accepted it, or zero.
-	watchedNs int64
+	// written means that the store has finished the file itself, in this run, and knows the time that it then had.
+	written bool
+	// soundAtNs is that time, or the one that the file had when Checker.WatchFiles last accepted it. It is zero if there is neither.
+	soundAtNs int64
 	// synced describes the file as it was when it was last verified and synced. It is zero if that is not known.
 	synced fileVersion
 	// quarantine, if it is set, takes over the file when the entry is dropped, so that the file is not deleted.
@@ -77,10 +77,19 @@ func (e *entry) dropped() bool { return e.element == nil }
 // awaitsSync reports whether the committer has yet to finish with a whole slice.
 func (e *entry) awaitsSync() bool { return e.isWhole() && e.link == nil && !e.durable && !e.dropped() }
 
+func (e *entry) addUnverified(chunks manifest.ChunkSet) {
+	if e.unverified != nil {
+		chunks = chunks.Union(*e.unverified)
+	}
+	if !chunks.Empty() {
+		e.unverified = &chunks
+	}
+}
+
 // writtenBytes estimates the disk space that a slice's file takes. The file is sparse, so only the
 // chunks written so far count.
 func (e *entry) writtenBytes() int64 {
-	return min(int64(e.have.Union(e.unverified).Len())*int64(e.slice.ChunkBytes), int64(e.slice.Bytes))
+	return min(int64(e.have.Union(*cmp.Or(e.unverified, &e.have)).Len())*int64(e.slice.ChunkBytes), int64(e.slice.Bytes))
 }
 
 // discard drops an entry whose file is damaged, or could not be saved. A finished file that was donated goes into

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -124,16 +125,16 @@ type File struct {
 // Survey lists the slices in a store's folder, without opening the store, which
 // another process may be using. A folder that does not exist holds none.
 func Survey(dir string) ([]File, error) {
-	listing, err := os.ReadDir(dir)
+	var files []File
+	err := VisitNames(dir, func(name string) {
+		if s, final, ok := parseName(name); ok {
+			files = append(files, File{Slice: s, Path: filepath.Join(dir, name), Final: final})
+		}
+	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	var files []File
-	for _, item := range listing {
-		if s, final, ok := parseName(item.Name()); ok {
-			files = append(files, File{Slice: s, Path: filepath.Join(dir, item.Name()), Final: final})
-		}
-	}
+	slices.SortFunc(files, func(a, b File) int { return strings.Compare(a.Path, b.Path) })
 	return files, nil
 }
 

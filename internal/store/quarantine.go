@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -69,9 +68,19 @@ func (x *index) hasReplaced(e *entry) bool {
 	return f != nil && f.slice == e.slice
 }
 
-// ListWithQuarantined returns what List and Quarantine.List do, which is every slice that has a finished file to be deleted one day.
-func (s *Store) ListWithQuarantined() []manifest.Hash {
-	return slices.Insert(s.List(), 0, s.Quarantine.List()...)
+// AllWithQuarantined yields what Quarantine.List and All do, which is every slice that has a finished file to be deleted one day.
+func (s *Store) AllWithQuarantined(yield func(manifest.Hash) bool) {
+	sound := s.durableEntries()
+	for _, hash := range s.Quarantine.List() {
+		if !yield(hash) {
+			return
+		}
+	}
+	for _, e := range sound {
+		if !yield(e.slice.Hash) {
+			return
+		}
+	}
 }
 
 // List lists the slices whose donated files have failed their check, and are still on the disk.

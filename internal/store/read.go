@@ -47,7 +47,7 @@ func (s *Store) Read(slice manifest.Slice, buf []byte) (data []byte, err error) 
 func (s *Store) use(slice manifest.Slice, need manifest.ChunkSet, f func(*handle) error) error {
 	s.mu.Lock()
 	e, err := s.index.find(slice.Hash)
-	if err == nil && (!sameShape(e.slice, slice) || !e.unverified.Empty() || !need.Minus(e.have).Empty()) {
+	if err == nil && (!sameShape(e.slice, slice) || e.unverified != nil || !need.Minus(e.have).Empty()) {
 		err = ErrMissing
 	}
 	if err != nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -13,29 +14,36 @@ import (
 // other goroutines can use the store. It ignores files whose names the store did not make.
 func (s *Store) restore() error {
 	s.Cache.listed = durable.IDOf(s.Dir())
-	listing, err := s.disk.List()
+	// Only the names that need more than an entry are kept, since all of a large donor's would take half as much memory as its index.
+	var others []string
+	err := s.disk.Visit(func(name string) {
+		if slice, final, ok := parseName(name); ok && final && s.index.entries[slice.Hash] == nil {
+			s.restoreWhole(slice)
+		} else {
+			others = append(others, name)
+		}
+	})
 	if err != nil {
 		return err
 	}
+	slices.Sort(others)
 	var unfinished []manifest.Slice
-	for _, item := range listing {
-		slice, final, ok := parseName(item.Name())
+	for _, name := range others {
+		slice, final, ok := parseName(name)
 		switch {
 		case !ok:
-			s.Room.meter.restoreStuck(item.Name())
+			s.Room.meter.restoreStuck(name)
 		case !final:
 			unfinished = append(unfinished, slice)
-		case s.index.entries[slice.Hash] != nil:
+		case s.index.entries[slice.Hash].slice != slice: // A folder that changes while it is listed may give a name twice.
 			s.chooseTwin(s.index.entries[slice.Hash], slice)
-		default:
-			s.restoreWhole(slice)
 		}
 	}
 	if s.opts.Evict {
 		s.Cache.restoreOrder()
 	}
-	for _, item := range listing {
-		switch name := item.Name(); {
+	for _, name := range others {
+		switch {
 		case strings.HasSuffix(name, indexSuffix):
 			if err := s.Imports.loadLinks(name); err != nil {
 				s.opts.Log.Warn("cannot read a list of imported slices; import the model again", "file", name, "err", err)
@@ -63,13 +71,13 @@ func (s *Store) restore() error {
 		if s.index.entries[slice.Hash] == nil {
 			e.have, err = intactChunks(s.disk, slice)
 			if e.have.Empty() {
-				e.unverified = unverifiedChunks(s.disk, slice)
+				e.addUnverified(unverifiedChunks(s.disk, slice))
 			}
 		}
 		switch {
 		case err != nil:
 			s.opts.Log.Warn("an unfinished slice cannot be read, so its file is left for a later start", "err", err)
-		case e.have.Empty() && e.unverified.Empty():
+		case e.have.Empty() && e.unverified == nil:
 			s.discardFile(e.name())
 		case e.have == allChunks(slice):
 			s.commits.enqueueLocked(e)

@@ -138,7 +138,7 @@ func (sib *Sibling) addHardLink(theirs File, evict bool) error {
 // both stores fetch a slice at once. Only a chatter's cache should call it, so that a donated file
 // is never replaced.
 func (sib *Sibling) Deduplicate(ctx context.Context) {
-	for _, hash := range sib.store.List() {
+	for hash := range sib.store.All {
 		if ctx.Err() != nil {
 			return
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"slices"
 )
 
 // Space says how much a store holds, and how much it really has room for.
@@ -93,15 +94,13 @@ func (x *index) owedBytes() (bytes int64) {
 // WholeBytes returns the size of the whole slices that are not obsolete, and that match.
 func (r *Room) WholeBytes(matches func(manifest.Hash) bool) (bytes int64) {
 	s := r.store
-	var all []manifest.Slice
 	s.mu.Lock()
-	for e := range s.index.byState[whole].all() {
-		all = append(all, e.slice)
-	}
+	list := &s.index.byState[whole]
+	entries := slices.AppendSeq(make([]*entry, 0, list.order.Len()), list.all())
 	s.mu.Unlock()
-	for _, slice := range all {
-		if matches(slice.Hash) {
-			bytes += int64(slice.Bytes)
+	for _, e := range entries {
+		if matches(e.slice.Hash) {
+			bytes += int64(e.slice.Bytes)
 		}
 	}
 	return bytes

@@ -165,8 +165,9 @@ func TestAFileThatIsOverwrittenSoonAfterItArrivesIsNoticed(t *testing.T) {
 		mustAdd(t, s, overwritten, sound)
 		want(t, s.Sync(t.Context()), nil)
 
-		if at, err := s.Modified(sound.Hash); err != nil || !at.Equal(s.Checker.writtenAt(sound.Hash)) {
-			t.Errorf("a sound file would be read again: its time is %v, and %v was noted (%v)", at, s.Checker.writtenAt(sound.Hash), err)
+		_, notedNs := s.Checker.lastWatched(sound.Hash)
+		if at, err := s.Modified(sound.Hash); err != nil || at.UnixNano() != notedNs {
+			t.Errorf("a sound file would be read again: its time is %v, and %v was noted (%v)", at, time.Unix(0, notedNs), err)
 		}
 
 		path := FileOf(dir, overwritten.Slice).Path

@@ -26,6 +26,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"os"
 	"sync"
 
@@ -259,16 +260,40 @@ func (s *Store) Have(h manifest.Hash) manifest.ChunkSet {
 
 // List implements Reader.
 func (s *Store) List() []manifest.Hash {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	hashes := make([]manifest.Hash, 0, len(s.index.entries))
-	for h, e := range s.index.entries {
-		if e.durable {
-			hashes = append(hashes, h)
-		}
+	entries := s.durableEntries()
+	hashes := make([]manifest.Hash, len(entries))
+	for i, e := range entries {
+		hashes[i] = e.slice.Hash
 	}
 	return hashes
 }
+
+// All yields the slices that are durable when it begins, in a random order. It takes a quarter of List's memory meanwhile.
+func (s *Store) All(yield func(manifest.Hash) bool) {
+	entries := s.durableEntries()
+	for i := range entries {
+		j := i + rand.N(len(entries)-i)
+		entries[i], entries[j] = entries[j], entries[i]
+		if !yield(entries[i].slice.Hash) {
+			return
+		}
+	}
+}
+
+func (s *Store) durableEntries() []*entry {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	entries := make([]*entry, 0, len(s.index.entries))
+	for _, e := range s.index.entries {
+		if e.durable {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// Len returns the number of durable slices.
+func (s *Store) Len() int { return len(s.durableEntries()) }
 
 // UnknownFreeBytes stands for the free space of a disk that reports no size, as some network and memory file systems do. It is
 // more than any cap, so such a disk counts as full only once it has refused a write.

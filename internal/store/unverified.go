@@ -26,7 +26,7 @@ func (u *Unverified) Keep(slice manifest.Slice, chunks map[int][]byte, evict boo
 	s.mu.Lock()
 	e := s.index.entries[slice.Hash]
 	closed := s.index.closed
-	needless := e != nil && (e.unverified.Empty() || e.slice != slice)
+	needless := e != nil && (e.unverified == nil || e.slice != slice)
 	s.mu.Unlock()
 	switch {
 	case closed:
@@ -56,7 +56,7 @@ func (u *Unverified) Keep(slice manifest.Slice, chunks map[int][]byte, evict boo
 		return sliceError(slice.Hash, err)
 	}
 	s.drop(func() []*entry {
-		e.unverified = e.unverified.Union(written)
+		e.addUnverified(written)
 		return s.index.abandon(e)
 	})
 	return nil
@@ -100,7 +100,7 @@ func (u *Unverified) Has(h manifest.Hash) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e := s.index.entries[h]
-	return e != nil && !e.unverified.Empty()
+	return e != nil && e.unverified != nil
 }
 
 // Read returns, by number, the saved chunks of a slice that still are as they came. Nothing shows that they are right, so
@@ -131,7 +131,7 @@ func (u *Unverified) Drop(h manifest.Hash) {
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.drop(func() []*entry {
-		if e := s.index.entries[h]; e != nil && !e.unverified.Empty() {
+		if e := s.index.entries[h]; e != nil && e.unverified != nil {
 			return []*entry{e}
 		}
 		return nil

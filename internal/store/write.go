@@ -31,7 +31,7 @@ func (s *Store) begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.drop(func() []*entry {
-		if e := s.index.entries[slice.Hash]; e != nil && e.state == abandoned && (!sameShape(e.slice, slice) || !e.unverified.Empty()) {
+		if e := s.index.entries[slice.Hash]; e != nil && e.state == abandoned && (!sameShape(e.slice, slice) || e.unverified != nil) {
 			return []*entry{e}
 		}
 		return nil

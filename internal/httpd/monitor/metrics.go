@@ -55,7 +55,7 @@ func (s scrape) peer(n *node.Peer) {
 
 func (s scrape) store(store *store.Store) {
 	used, capBytes := store.Room.Usage()
-	s.add("store_slices", "Slices that have been verified and synced to disk.", float64(len(store.List())))
+	s.add("store_slices", "Slices that have been verified and synced to disk.", float64(store.Len()))
 	s.add("store_bytes", "Bytes of weights on disk, plus the room reserved for weights that are arriving.", float64(used))
 	if capBytes < math.MaxInt64 {
 		s.add("store_cap_bytes", "The limit on the bytes of weights that this node keeps.", float64(capBytes))

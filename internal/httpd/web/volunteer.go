@@ -107,7 +107,7 @@ func (s *volunteerState) add(n node.Member) {
 	switch n := n.(type) {
 	case *node.Donor:
 		used, capBytes := n.Store().Room.Usage()
-		s.Donor = &donation{len(n.Store().List()), used, capBytes, n.Store().Room.CapacityBytes()}
+		s.Donor = &donation{n.Store().Len(), used, capBytes, n.Store().Room.CapacityBytes()}
 	case *node.Chatter:
 		p, _ := n.Progress(context.Background()) // Only a chatter in another process can fail to say.
 		s.Waiting = waiting{stats.AwaitedSlices, stats.AwaitedBytes, stats.Sources, stats.ReceivedBytes, n.DownloadLimit(), p.FirstToken, n.ShutOut(), p.Saving}

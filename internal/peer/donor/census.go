@@ -2,12 +2,14 @@ package donor
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -17,6 +19,24 @@ const relookTimeout = 2 * time.Second
 
 // slicesInHand is how many slices a donor works on at a time, where it need not compare them all. Each takes over a kilobyte meanwhile.
 const slicesInHand = 4096
+
+// batches yields a store's slices in a random order, at most n at a time.
+func batches(s *store.Store, n int) iter.Seq[[]manifest.Hash] {
+	return func(yield func([]manifest.Hash) bool) {
+		var batch []manifest.Hash
+		for hash := range s.All {
+			if batch = append(batch, hash); len(batch) == n {
+				if !yield(batch) {
+					return
+				}
+				batch = nil
+			}
+		}
+		if len(batch) > 0 {
+			yield(batch)
+		}
+	}
+}
 
 // A holding is one of this donor's slices, and what is known of the other copies.
 type holding struct {

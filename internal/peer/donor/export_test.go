@@ -38,6 +38,15 @@ func Shed(ctx context.Context, d *Donor, ruledOut ...wire.PeerID) {
 	d.shed(ctx, rounds)
 }
 
+// ShedInParts runs rounds of shedding as a large donor does, comparing only a few slices at a time.
+func ShedInParts(ctx context.Context, d *Donor, times int) {
+	rounds := newShedding()
+	rounds.slicesCompared = 2
+	for range times {
+		d.shed(ctx, rounds)
+	}
+}
+
 // RemoveOn deletes a slice if some proofs suffice.
 func RemoveOn(d *Donor, hash manifest.Hash, testimonies ...audit.Testimony) bool {
 	var proofs []retain.Proof

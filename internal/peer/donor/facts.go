@@ -87,7 +87,7 @@ func (d *Donor) ofOtherSwarm(hash manifest.Hash) bool {
 
 // count returns how many of the donor's slices, sound or damaged, match.
 func (d *Donor) count(matches func(retain.Slice) bool) (n int) {
-	for _, hash := range d.cfg.Store.ListWithQuarantined() {
+	for hash := range d.cfg.Store.AllWithQuarantined {
 		if slice := d.about(hash); !slice.Imported && matches(slice) {
 			n++
 		}

@@ -102,7 +102,7 @@ func (f *forcing) explore(ctx context.Context) {
 			return false
 		}
 		premature = d.trackerIsCatchingUp()
-		f.found.take(ctx, d.cfg.Store.ListWithQuarantined(), patience)
+		f.found.take(ctx, slices.Collect(d.cfg.Store.AllWithQuarantined), patience)
 		premature = premature || d.trackerIsCatchingUp()
 		f.deleteSafely(ctx, patience)
 		return premature

@@ -60,7 +60,7 @@ func (d *Donor) sweep() (done bool) {
 	now := d.situation()
 	version := now.Catalog.Version
 	d.noteMissing(version)
-	for _, hash := range d.cfg.Store.ListWithQuarantined() {
+	for hash := range d.cfg.Store.AllWithQuarantined {
 		slice := d.about(hash)
 		select {
 		case <-changed: // The models changed during the sweep, so some manifest may have been missing.
@@ -94,7 +94,7 @@ func (d *Donor) forgetDiscarded(now *retain.Donor) {
 	if !now.Discards() || d.driveAway.Load() {
 		return
 	}
-	stored := d.cfg.Store.ListWithQuarantined()
+	stored := slices.Collect(d.cfg.Store.AllWithQuarantined)
 	for _, r := range d.cfg.Metadata.Retired() {
 		if !slices.ContainsFunc(stored, r.Contains) {
 			d.cfg.Metadata.Forget(r.ID())

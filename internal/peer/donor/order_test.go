@@ -88,6 +88,25 @@ func TestALoweredCapSparesAMirroredModel(t *testing.T) {
 	wantOnly(t, files, mirrored, other)
 }
 
+func TestALargeDonorShedsInTheSameOrder(t *testing.T) {
+	t.Parallel()
+	_, mirrored, other, n := twoModels(t)
+	d, files := twin(t, n, donor.Config{Mirrors: mirrored.Contains})
+	files.Room.SetLimits(mirrored.Bytes(), 0)
+	donor.ShedInParts(t.Context(), d, 1)
+	wantOnly(t, files, mirrored, other)
+}
+
+func TestALargeDonorShedsPastTheSlicesThatNobodyProves(t *testing.T) {
+	t.Parallel()
+	s, old, live, n := twoModels(t)
+	deleteSeedsFile(t, s, "m")
+	d, files := twin(t, n, donor.Config{Mirrors: live.Contains})
+	files.Room.SetLimits(old.Bytes(), 0)
+	donor.ShedInParts(t.Context(), d, 10)
+	wantOnly(t, files, old, live)
+}
+
 func TestALoweredCapTakesTheDoublesOfAnImportFirst(t *testing.T) {
 	t.Parallel()
 	s, imported, other, n := twoModels(t)

@@ -79,7 +79,7 @@ func (v *verifier) readAsked(ctx context.Context) {
 			return
 		case <-v.wake:
 		}
-		share := whole / max(len(v.store.List()), 1)
+		share := whole / max(v.store.Len(), 1)
 		for h := range v.take() {
 			if ration.WaitN(ctx, share) != nil {
 				return

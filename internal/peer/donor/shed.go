@@ -72,6 +72,8 @@ type shedding struct {
 	fruitless int
 	// answeredAt is when a tracker last answered, or else when the shedding began.
 	answeredAt time.Time
+	// slicesCompared is how many slices a round keeps in their exact order at a time, while other donors shed too.
+	slicesCompared int
 }
 
 type refusal struct {
@@ -80,7 +82,9 @@ type refusal struct {
 }
 
 func newShedding() *shedding {
-	return &shedding{failures: make(map[retain.AnchorID]int), canvassed: make(map[retain.AnchorID]int), answeredAt: time.Now()}
+	return &shedding{
+		failures: make(map[retain.AnchorID]int), canvassed: make(map[retain.AnchorID]int), answeredAt: time.Now(), slicesCompared: 4 * slicesInHand,
+	}
 }
 
 // reach returns how much to plan for. That doubles while nothing is deleted, in rounds or in one round's plans, since no
@@ -149,11 +153,11 @@ func (d *Donor) keepWithinCap(ctx context.Context) {
 					"excess", units.Bytes(d.ExcessBytes()))
 			}
 			if d.ExcessBytes() >= excessBytes {
-				pause += min(time.Duration(len(d.cfg.Store.List()))*stuckPausePerSlice, maxStuckPause)
+				pause += min(time.Duration(d.cfg.Store.Len())*stuckPausePerSlice, maxStuckPause)
 			}
 		}
 		if d.ExcessBytes() == 0 {
-			d.handOn(nil)
+			d.cfg.Trackers.SetUnreported(nil)
 			rounds = newShedding()
 			warned = time.Time{}
 		}
@@ -211,25 +215,36 @@ func (d *Donor) neededBytes() int64 {
 
 // shed runs one round of deleting slices to get under the disk cap. It returns true if it found no slice that it could safely delete.
 func (d *Donor) shed(ctx context.Context, rounds *shedding) (stuck bool) {
-	if d.neededBytes() <= 0 {
-		d.handOn(nil)
+	needBytes := d.neededBytes()
+	if needBytes <= 0 {
+		d.cfg.Trackers.SetUnreported(nil)
 		return d.Obstacle() != nil
 	}
 	before := d.ExcessBytes()
-	var held []holding
+	toCopy := newHandOn(d)
 	stuck = true
 	if d.vacating() { // Every slice is to go, so none need be compared with all the others, or taken in a scarce one's place.
-		for hashes := range slices.Chunk(d.cfg.Store.List(), slicesInHand) {
+		for hashes := range batches(d.cfg.Store, slicesInHand) {
 			stuck = !d.shedAmong(ctx, d.sheddable(ctx, hashes, rounds), nil, rounds) && stuck
 		}
 	} else {
-		held = d.sheddable(ctx, d.cfg.Store.List(), rounds)
-		stuck = !d.shedAmong(ctx, held, newCensus(d, held), rounds)
+		reachBytes := rounds.reach(needBytes, 0)
+		for hashes := range slices.Chunk(rounds.roughOrder(ctx, d), rounds.slicesCompared) {
+			held := d.sheddable(ctx, hashes, rounds)
+			toCopy.add(held)
+			if d.shedAmong(ctx, held, newCensus(d, held), rounds) {
+				stuck = false
+				reachBytes -= bytesOf(held)
+			}
+			if reachBytes <= 0 || d.sheddableBytes() <= 0 {
+				break
+			}
+		}
 	}
 	switch {
 	case d.ExcessBytes() < before:
 		rounds.fruitless = 0
-		held = nil
+		toCopy.unreported = nil
 	case stuck:
 		clear(rounds.failures) // Peers that failed to prove their copies get another chance in the next round.
 		rounds.refusals.Clear()
@@ -237,12 +252,44 @@ func (d *Donor) shed(ctx context.Context, rounds *shedding) (stuck bool) {
 		rounds.fruitless++
 	}
 	if d.vacating() && d.ExcessBytes() >= before {
-		for hashes := range slices.Chunk(d.cfg.Store.List(), slicesInHand) {
+		for hashes := range batches(d.cfg.Store, slicesInHand) {
 			d.canvass(ctx, hashes, rounds)
 		}
 	}
-	d.handOn(held)
+	d.cfg.Trackers.SetUnreported(toCopy.unreported)
 	return stuck || d.DeleteErr() != nil
+}
+
+// roughOrder returns the donor's slices, in the order in which they are to go if they are more than slicesCompared. It keeps only
+// each one's place meanwhile, which is a tenth of what is known of it.
+func (s *shedding) roughOrder(ctx context.Context, d *Donor) []manifest.Hash {
+	count := d.cfg.Store.Len()
+	if count <= s.slicesCompared {
+		return d.cfg.Store.List()
+	}
+	type placed struct {
+		hash  manifest.Hash
+		place retain.Place
+	}
+	places := make([]placed, 0, count)
+	for hashes := range batches(d.cfg.Store, slicesInHand) {
+		for _, h := range d.sheddable(ctx, hashes, s) {
+			places = append(places, placed{h.Slice.Hash, h.place})
+		}
+	}
+	slices.SortFunc(places, func(a, b placed) int { return a.place.Compare(b.place) })
+	hashes := make([]manifest.Hash, len(places))
+	for i, p := range places {
+		hashes[i] = p.hash
+	}
+	return hashes
+}
+
+func bytesOf(held []holding) (bytes int64) {
+	for _, h := range held {
+		bytes += int64(h.Slice.Bytes)
+	}
+	return bytes
 }
 
 // shedAmong deletes as many of some holdings as the donor's limits need, and reports whether it has found an anchor to ask.

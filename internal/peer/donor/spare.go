@@ -93,9 +93,11 @@ func (d *Donor) meetHolders(ctx context.Context) {
 		case <-time.After(meetEvery):
 		}
 		var samples []audit.Sample
-		hashes := shuffled(d.cfg.Store.List())
-		for _, hash := range hashes[:min(len(hashes), meetSlices)] {
-			samples = append(samples, d.samplesOf(hash)...)
+		for hashes := range batches(d.cfg.Store, meetSlices) {
+			for _, hash := range hashes {
+				samples = append(samples, d.samplesOf(hash)...)
+			}
+			break
 		}
 		lookUpBriefly(ctx, samples, witnessTimeout, d.cfg.Trackers.AnyHolders)
 	}

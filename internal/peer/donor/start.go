@@ -28,7 +28,7 @@ func (d *Donor) verifyDisk(ctx context.Context) {
 	left := d.cfg.Store.List()
 	d.cfg.Trackers.Unchecked(left...)
 	// The reading does not wait for a tracker, which may be catching up on this very donor.
-	ranked := make(chan map[manifest.Hash]int, 1)
+	ranked := make(chan scarcities, 1)
 	if d.batchLength(left, checkBatchBytes) < len(left) {
 		ranking.Go(func() { ranked <- d.scarcities(ctx) })
 	}
@@ -36,13 +36,13 @@ func (d *Donor) verifyDisk(ctx context.Context) {
 }
 
 // checkInBatches has the trackers count each batch once check has passed it. It reorders the rest when their scarcities come.
-func (d *Donor) checkInBatches(ctx context.Context, left []manifest.Hash, batchBytes int, ranked <-chan map[manifest.Hash]int,
+func (d *Donor) checkInBatches(ctx context.Context, left []manifest.Hash, batchBytes int, ranked <-chan scarcities,
 	check func(context.Context, []manifest.Hash) error,
 ) {
 	for more := true; more && ctx.Err() == nil; more = len(left) > 0 {
 		select {
 		case scarcity := <-ranked:
-			slices.SortFunc(left, func(a, b manifest.Hash) int { return cmp.Compare(scarcity[b], scarcity[a]) })
+			slices.SortFunc(left, func(a, b manifest.Hash) int { return cmp.Compare(scarcity[keyOf(b)], scarcity[keyOf(a)]) })
 		default:
 		}
 		batch := left[:d.batchLength(left, batchBytes)]
@@ -87,12 +87,18 @@ func (d *Donor) beginKeeping() {
 	}
 }
 
-// scarcities waits for a tracker, and returns a positive number for each listed slice, which is higher if fewer others have it.
-func (d *Donor) scarcities(ctx context.Context) map[manifest.Hash]int {
+// scarcities has a positive number for each listed slice, which is higher if fewer others have it. It only sets an order, so a
+// short key will do.
+type scarcities map[[6]byte]int8
+
+func keyOf(h manifest.Hash) [6]byte { return [6]byte(h[:]) }
+
+// scarcities waits for a tracker, and asks it about every slice.
+func (d *Donor) scarcities(ctx context.Context) scarcities {
 	for !d.cfg.Trackers.Led() && ctxtime.Sleep(ctx, time.Second/10) {
 	}
-	scarcity := make(map[manifest.Hash]int)
-	for hashes := range slices.Chunk(d.cfg.Store.List(), slicesInHand) {
+	scarcity := make(scarcities)
+	for hashes := range batches(d.cfg.Store, slicesInHand) {
 		var samples []audit.Sample
 		for _, hash := range hashes {
 			if refs := d.cfg.Metadata.Refs(hash); len(refs) > 0 {
@@ -100,7 +106,7 @@ func (d *Donor) scarcities(ctx context.Context) map[manifest.Hash]int {
 			}
 		}
 		for _, h := range lookUp(ctx, samples, d.cfg.Trackers.Holders) {
-			scarcity[h.Slice.Hash] = wire.MaxSources + 1 - len(h.holders)
+			scarcity[keyOf(h.Slice.Hash)] = int8(wire.MaxSources + 1 - len(h.holders))
 		}
 	}
 	return scarcity

@@ -5,3 +5,5 @@ var (
 	CheckInBatches = (*Donor).checkInBatches
 	Scarcities     = (*Donor).scarcities
 )
+
+type Ranking = scarcities

@@ -79,7 +79,7 @@ func TestEachSliceCountsOnceItIsCheckedAndTheRarestFirst(t *testing.T) {
 		return slices.ContainsFunc(slices.Concat(lists...), func(source wire.Source) bool { return source.ID == d.ID && source.Whole })
 	})
 
-	ranked := make(chan map[manifest.Hash]int, 1)
+	ranked := make(chan donor.Ranking, 1)
 	ranked <- donor.Scarcities(d.Donor, t.Context())
 	checked := 0
 	donor.CheckInBatches(d.Donor, t.Context(), allHashes(m), 1, ranked, func(ctx context.Context, batch []manifest.Hash) error {

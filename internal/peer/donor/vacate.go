@@ -100,7 +100,7 @@ func (d *Donor) CheckImportsHandedOn(ctx context.Context) error {
 			imported[hash] = !d.cfg.Store.Has(hash)
 		}
 	}
-	for _, hash := range d.cfg.Store.List() {
+	for hash := range d.cfg.Store.All {
 		if d.cfg.Store.Imports.Linked(hash) {
 			imported[hash] = true
 		} else {

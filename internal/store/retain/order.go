@@ -2,7 +2,8 @@ package retain
 
 import (
 	"cmp"
-	"slices"
+	"encoding/binary"
+	"math"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -32,7 +33,7 @@ type Sources struct {
 }
 
 // A risk says what may come of deleting a slice, from the least to the worst.
-type risk int
+type risk int8
 
 const (
 	losesNoCopy risk = iota
@@ -51,7 +52,7 @@ const (
 )
 
 // A worth says how much a slice is wanted here, from the least to the most.
-type worth int
+type worth int8
 
 const (
 	damagedFile worth = iota
@@ -61,20 +62,22 @@ const (
 	mirrored
 )
 
-// A Place is a slice's position in the order of deletion.
+// A Place is a slice's position in the order of deletion. It is small, since a donor may have one for each of its slices.
 type Place struct {
 	risk  risk
 	worth worth
 	// donors counts the other donors that have the slice, and higher those of them that outrank this one.
-	donors, higher int
+	donors, higher int16
 	// higherUndecided counts the undecided donors that outrank this one.
-	higherUndecided int
-	rank            manifest.Hash
+	higherUndecided int16
+	// rank is the start of this donor's rank for the slice.
+	rank uint64
 }
 
 // Place returns a slice's position in the order of deletion.
 func (d *Donor) Place(s Slice, sources Sources) Place {
-	p := Place{worth: worthOf(s), donors: len(sources.Donors), rank: wire.Rank(s.Hash, d.Self)}
+	rank := wire.Rank(s.Hash, d.Self)
+	p := Place{worth: worthOf(s), donors: saturated(len(sources.Donors)), rank: binary.BigEndian.Uint64(rank[:])}
 	p.higher = d.outrankedBy(s.Hash, sources.Donors)
 	p.higherUndecided = d.outrankedBy(s.Hash, sources.Undecided)
 	switch {
@@ -107,14 +110,17 @@ func (d *Donor) Place(s Slice, sources Sources) Place {
 }
 
 // outrankedBy counts those of some donors that outrank this one for a slice.
-func (d *Donor) outrankedBy(hash manifest.Hash, donors []wire.PeerID) (n int) {
+func (d *Donor) outrankedBy(hash manifest.Hash, donors []wire.PeerID) int16 {
+	n := 0
 	for _, id := range donors {
 		if wire.Outranks(hash, id, d.Self) {
 			n++
 		}
 	}
-	return n
+	return saturated(n)
 }
+
+func saturated(n int) int16 { return int16(min(n, math.MaxInt16)) }
 
 func worthOf(s Slice) worth {
 	switch {
@@ -135,13 +141,13 @@ func worthOf(s Slice) worth {
 // Compare returns a negative number if p's slice is to go before q's. Among slices that would keep wire.Floor copies, those go first
 // for which this donor ranks lowest. So donors that shrink at one moment take different slices, without a word between them.
 func (p Place) Compare(q Place) int {
-	return cmp.Or(p.compareRoughly(q), q.higher-p.higher, q.donors-p.donors, slices.Compare(p.rank[:], q.rank[:]))
+	return cmp.Or(p.compareRoughly(q), int(q.higher-p.higher), int(q.donors-p.donors), cmp.Compare(p.rank, q.rank))
 }
 
 // compareRoughly ignores copies beyond wire.Floor, of which a tracker names only a sample.
 func (p Place) compareRoughly(q Place) int {
-	return cmp.Or(int(p.risk-q.risk), int(p.worth-q.worth),
-		min(q.donors, wire.Floor)-min(p.donors, wire.Floor), q.higherUndecided-p.higherUndecided, min(q.higher, wire.Floor)-min(p.higher, wire.Floor))
+	return int(cmp.Or(int16(p.risk-q.risk), int16(p.worth-q.worth),
+		min(q.donors, wire.Floor)-min(p.donors, wire.Floor), q.higherUndecided-p.higherUndecided, min(q.higher, wire.Floor)-min(p.higher, wire.Floor)))
 }
 
 // ScarcerThan reports whether a slice has lost copies that matter, since it had an earlier place.
