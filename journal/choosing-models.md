@@ -12,4 +12,4 @@
 
 Three sums of free room assume that any slice may use it. They leave such a donor out, so the tracker makes fewer spare copies, and books room sooner.
 
-**Limits.** A slice that a wanted model shares with another is taken. `publish` counts such a donor's room for any model, and so may not foresee a shortfall, which `status` then shows. Nothing counts the bytes that a donor has sent of each model.
+**Limits.** A slice that a wanted model shares with another is taken. `publish` counts such a donor's room for any model, and so may not foresee a shortfall, which `status` then shows. What a donor has sent of each version is saved every 15 s, so `list` may be that far behind the page.

@@ -16,11 +16,15 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// longPromptBytes is a few pages, or what a coding tool sends before the first word of its task.
+const longPromptBytes = 10_000
+
 // printForecast writes the rows of kestrel show that estimate a model's downloads, disk, memory and speed on this machine.
 func printForecast(w io.Writer, f chatter.Forecast) {
 	if missing := f.Model.Bytes - f.Model.LocalBytes; missing > 0 {
 		fmt.Fprintf(w, "download before the first token\t%s\n", download(f, f.FirstTokenBytes))
 		fmt.Fprintf(w, "download for a first reply\t%s\n", download(f, f.FirstReplyBytes))
+		fmt.Fprintf(w, "download for a long prompt\t%s\n", download(f, f.ForPrompt(longPromptBytes).FirstReplyBytes))
 		fmt.Fprintf(w, "download for the whole model\t%s\n", download(f, missing))
 		fmt.Fprintf(w, "download speed\t%s\n", speed(f))
 	}
@@ -44,6 +48,9 @@ func tellForecast(env *environment, f chatter.Forecast) {
 		env.note("A first chat with %s is likely to download %s before its first token, and %s by the end of its reply.\n"+
 			"The whole model is %s. Later chats reuse what has been downloaded.",
 			f.Model.Name, download(f, f.FirstTokenBytes), download(f, f.FirstReplyBytes), units.Bytes(f.Model.Bytes))
+	}
+	if f.Model.License != "" {
+		env.note("The model's licence is %s.", f.Model.License)
 	}
 	private := env.node.private || node.MayBePrivate(env.dir.Node(wire.Chatter))
 	mayFill := !private && !env.node.limits.NoFill && !env.node.limits.NoIdleFetch && f.Model.Bytes <= f.RoomBytes

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -29,6 +30,13 @@ func newShowCommand(env *environment) *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return lookAtChatter(cmd.Context(), env, func(c control.Chatter) error {
 				f, err := c.Forecast(cmd.Context(), args[0])
+				if err != nil {
+					if tagged, tagErr := completeTag(cmd.Context(), c, args[0]); errors.Is(tagErr, errSeveralTags) {
+						return tagErr
+					} else if tagged != args[0] {
+						f, err = c.Forecast(cmd.Context(), tagged)
+					}
+				}
 				if err != nil {
 					return err
 				}

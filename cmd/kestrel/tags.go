@@ -8,6 +8,9 @@ import (
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/estimate"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
@@ -19,11 +22,23 @@ func completeTag(ctx context.Context, c control.Chatter, name string) (string, e
 	if err != nil {
 		return name, err
 	}
-	return chooseTag(models, name)
+	return chooseTag(models, name, bestFits(models))
 }
 
-// chooseTag prefers the tags that are in memory, then those that have weights on this machine, and then the one that Ollama would take.
-func chooseTag(models []inventory.Model, name string) (string, error) {
+// bestFits names the quantisation that suits this machine, of each listed model that has several.
+func bestFits(models []inventory.Model) []string {
+	var listed []catalog.Model
+	for _, m := range models {
+		if m.Retired == "" {
+			listed = append(listed, m.Model)
+		}
+	}
+	return estimate.BestFits(listed, chatter.MemoryBytes())
+}
+
+// chooseTag prefers the tags that are in memory, then those that have weights on this machine, then "latest", then the best
+// fit, and then the one that Ollama would take.
+func chooseTag(models []inventory.Model, name string, bestFits []string) (string, error) {
 	var tagged []inventory.Model
 	for _, m := range models {
 		if m.Name == name {
@@ -40,6 +55,7 @@ func chooseTag(models []inventory.Model, name string) (string, error) {
 		func(m inventory.Model) bool { return !m.Loaded },
 		func(m inventory.Model) bool { return m.LocalBytes == 0 },
 		func(m inventory.Model) bool { return m.Name != name+":latest" },
+		func(m inventory.Model) bool { return !slices.Contains(bestFits, m.Name) },
 		func(m inventory.Model) bool { return !strings.EqualFold(m.Name, name+":Q4_K_M") },
 	} {
 		if better := slices.DeleteFunc(slices.Clone(tagged), isWorse); len(better) > 0 {

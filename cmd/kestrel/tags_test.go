@@ -16,6 +16,7 @@ func TestANameWithoutItsTag(t *testing.T) {
 		"mm:Q4_K_M":          "m <nil>",
 		"m:Q8_0":             "m:Q8_0 <nil>",
 		"m:Q8_0 m:q4_k_m":    "m:q4_k_m <nil>",
+		"m:Q4_K_M m:Q3_K_M":  "m:Q3_K_M <nil>",
 		"m:Q8_0* m:Q4_K_M":   "m:Q8_0 <nil>",
 		"m:Q4_K_M m:latest":  "m:latest <nil>",
 		"m:Q8_0 m:Q2_K n:F8": "choose one of m:Q8_0, m:Q2_K",
@@ -24,7 +25,7 @@ func TestANameWithoutItsTag(t *testing.T) {
 		for name := range strings.FieldsSeq(swarm) {
 			models = append(models, inventory.Model{Model: catalog.Model{Name: strings.TrimSuffix(name, "*")}, LocalBytes: int64(strings.Count(name, "*"))})
 		}
-		if got := fmt.Sprintln(chooseTag(models, "m")); !strings.HasSuffix(" "+got, " "+want+"\n") {
+		if got := fmt.Sprintln(chooseTag(models, "m", []string{"m:Q3_K_M"})); !strings.HasSuffix(" "+got, " "+want+"\n") {
 			t.Errorf("among %s, got %q; want %q", swarm, got, want)
 		}
 	}

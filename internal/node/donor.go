@@ -8,12 +8,14 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -67,7 +69,7 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(v.store.List()) > 0 {
+		if v.store.Len() > 0 {
 			forgetFormerDrive(cfg.DataDir)
 		}
 		noteOwnDrive(cfg.DataDir)
@@ -94,6 +96,7 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 			n.run("mirror", donor.NewMirror(d.donor, cfg.Mirror).Run)
 		}
 		n.run("donor", d.donor.Run)
+		n.tasks.Go(func() { v.sent.KeepIn(n.ctx, filepath.Join(n.swarmDir, swarmdir.Sent)) })
 		d.startRollCall()
 		return d, nil
 	})
@@ -154,6 +157,18 @@ func (d *Donor) Donor() *donor.Donor { return d.donor }
 // List returns the swarm's models, and how much of each the donor keeps.
 func (d *Donor) List(ctx context.Context) ([]inventory.Model, error) {
 	return d.inventory.List(ctx, d.inventory.Describe)
+}
+
+// Donated returns what the donor holds and has sent of each version.
+func (d *Donor) Donated() []inventory.Donated {
+	held := func(yield func(manifest.Slice) bool) {
+		for hash := range d.store.All {
+			if slice, found := d.store.Find(hash); found && !yield(slice) {
+				return
+			}
+		}
+	}
+	return inventory.DonatedOf(d.metadata.All(), held, d.sent.Counts())
 }
 
 // Close gives other donors a few seconds to copy the slices that would be at risk without this one, and then stops it.

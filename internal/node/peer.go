@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network/httprange"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/linkspeed"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
@@ -21,6 +22,7 @@ import (
 // Peer is a node that trades slices with others, which every role but the tracker does.
 type Peer struct {
 	*Node
+	sent inventory.Sent
 	// The field trackers sends this node's queries to the trackers, or to stand-ins while no tracker answers. The field
 	// trackerClient never uses stand-ins.
 	trackers      *standin.Client
@@ -82,7 +84,7 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 	p.trackers = standin.NewClient(standIns)
 	p.web = p.webClient()
 	p.exchange = exchange.New(exchange.Config{
-		Host: p.host, Trackers: p.trackers, Metadata: p.metadata, Reader: holdings, Store: downloads,
+		Host: p.host, Trackers: p.trackers, Metadata: p.metadata, Reader: holdings, Store: downloads, Sent: p.sent.Add,
 		Web: p.web, Up: p.up, Down: p.down, Rates: p.startLinkMemory().Rates, Patience: p.cfg.Patience, Log: p.log,
 		SeedOnly: p.cfg.SeedOnly, NoRelay: p.cfg.NoRelay, Private: p.cfg.Private, AllowLookup: p.trackerClient.Pauses.AllowLookup,
 	})

@@ -1,7 +1,7 @@
 package datadir
 
 import (
-	"slices"
+	"path/filepath"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -11,35 +11,17 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A DonatedModel says how much of one version of a model lies in a donor's own files.
-type DonatedModel struct {
-	Name    string `json:"name"`
-	Version string `json:"version"`
-	Slices  int    `json:"slices"`
-	Bytes   int64  `json:"bytes"`
-}
-
-// DonatedModels returns the versions of one swarm's models of which the folder's donor has slices. The donor need not be running.
-func (d Dir) DonatedModels(root catalog.Key) []DonatedModel {
+// DonatedModels returns what the folder's donor has in its own files, and has sent, of one swarm's models. It need not be running.
+func (d Dir) DonatedModels(root catalog.Key) []inventory.Donated {
 	// The error is ignored, since a folder that was never a donor's has no donated slices.
 	files, _ := store.Survey(d.slices(wire.Donor))
-	files = slices.DeleteFunc(files, func(f store.File) bool { return !f.Final })
-	donated := []DonatedModel{}
-	for _, m := range swarmdir.Manifests(d.Node(wire.Donor), root) {
-		if share := shareOf(m, files); share.Slices > 0 {
-			donated = append(donated, share)
+	held := func(yield func(manifest.Slice) bool) {
+		for _, f := range files {
+			if f.Final && !yield(f.Slice) {
+				return
+			}
 		}
 	}
-	return donated
-}
-
-func shareOf(m *manifest.Manifest, files []store.File) DonatedModel {
-	share := DonatedModel{Name: m.Name(), Version: inventory.VersionOf(m.Hash())}
-	for _, f := range files {
-		if m.Contains(f.Slice.Hash) {
-			share.Slices++
-			share.Bytes += int64(f.Slice.Bytes)
-		}
-	}
-	return share
+	sent := inventory.ReadSent(filepath.Join(swarmdir.Find(d.Node(wire.Donor), root), swarmdir.Sent))
+	return inventory.DonatedOf(swarmdir.Manifests(d.Node(wire.Donor), root), held, sent)
 }

@@ -2,6 +2,7 @@ package chatter
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 // forecastTimeout is how long a forecast waits for the trackers, and so the most that it can delay a first chat.
 const forecastTimeout = 2 * time.Second
 
+// maxForecastTokens is the length beyond which a prompt is expected to need no more of a model.
+const maxForecastTokens = 1 << 15
+
 // Forecast estimates the download, disk space, memory and time that a first chat with a model needs on this machine.
 type Forecast struct {
 	Model inventory.Model `json:"model,omitzero"`
@@ -29,6 +33,9 @@ type Forecast struct {
 	FirstTokenBytes int64 `json:"first_token_bytes"`
 	// FirstReplyBytes is the expected download by the end of a typical first reply.
 	FirstReplyBytes int64 `json:"first_reply_bytes"`
+
+	// ByTokens is the expected download for a chat of 1 token, then of 2, 4 and so on.
+	ByTokens []int64 `json:"bytes_by_tokens"`
 
 	// BytesPerS is the expected speed of the download: that of the last long download, or the user's cap if that is
 	// lower.
@@ -57,6 +64,31 @@ type Forecast struct {
 	Unsupported string `json:"unsupported,omitzero"`
 }
 
+// ForPrompt returns the forecast for a prompt of some length, if that is longer than a typical one.
+func (f Forecast) ForPrompt(promptBytes int) Forecast {
+	after := func(tokens int) int64 {
+		doublings := min(math.Log2(float64(max(tokens, 1))), float64(len(f.ByTokens)-1))
+		below, above := f.ByTokens[int(doublings)], f.ByTokens[int(math.Ceil(doublings))]
+		return below + int64((doublings-math.Floor(doublings))*float64(above-below))
+	}
+	if tokens := promptBytes / estimate.BytesPerToken; tokens > estimate.PromptTokens && len(f.ByTokens) > 0 {
+		replyBytes := max(f.FirstReplyBytes, after(tokens+estimate.ChatTokens-estimate.PromptTokens))
+		f.FirstTokenBytes = max(f.FirstTokenBytes, after(tokens))
+		f.DiskBytes += replyBytes - f.FirstReplyBytes
+		f.FirstReplyBytes = replyBytes
+	}
+	return f
+}
+
+// MemoryBytes returns the RAM that this machine has, or zero if that is unknown.
+func MemoryBytes() int64 {
+	memory, err := mem.VirtualMemory()
+	if err != nil {
+		return 0
+	}
+	return ipc.UsableRAM(int64(memory.Total))
+}
+
 // FitsDisk reports whether a first chat can keep all that it downloads.
 func (f Forecast) FitsDisk() bool { return f.DiskBytes <= f.RoomBytes }
 
@@ -69,10 +101,7 @@ func (c *Chatter) Forecast(ctx context.Context, model string) (Forecast, error) 
 	if err != nil {
 		return Forecast{}, err
 	}
-	f := Forecast{Model: c.describe(m), RoomBytes: c.disk.roomFor(m, allSlices(m))}
-	if memory, err := mem.VirtualMemoryWithContext(ctx); err == nil {
-		f.MemoryBytes = ipc.UsableRAM(int64(memory.Total))
-	}
+	f := Forecast{Model: c.describe(m), RoomBytes: c.disk.roomFor(m, allSlices(m)), MemoryBytes: MemoryBytes()}
 	f.First = f.Model.LocalSlices <= m.Dense()
 	speed, known := c.fetcher.expectedSpeed()
 	f.BytesPerS = speed
@@ -87,6 +116,9 @@ func (c *Chatter) Forecast(ctx context.Context, model string) (Forecast, error) 
 	}
 	f.FirstTokenBytes = downloadFor(estimate.PromptTokens)
 	f.FirstReplyBytes = downloadFor(estimate.ChatTokens)
+	for tokens := 1; tokens <= maxForecastTokens; tokens *= 2 {
+		f.ByTokens = append(f.ByTokens, downloadFor(tokens))
+	}
 	// Which experts a synthetic model uses can be learnt only from other users' chats.
 	if f.First && m.Engine() == manifest.EngineSynth {
 		ctx, cancel := context.WithTimeout(ctx, forecastTimeout)

@@ -56,6 +56,8 @@ const (
 	PromptTokens = 30
 	// ChatTokens is the length of a typical first question with a paragraph in reply.
 	ChatTokens = 150
+	// BytesPerToken is the length of a typical token.
+	BytesPerToken = 4
 )
 
 // FirstChat guesses how much a typical first chat with a trained model downloads to an empty disk, before its first

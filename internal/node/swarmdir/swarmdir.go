@@ -6,6 +6,7 @@
 //	swarms/KEY/library/     the catalogue and the manifests
 //	swarms/KEY/peers.json   the peers to try when no tracker answers
 //	swarms/KEY/voucher      a tracker's signed statement that the donor has passed probation
+//	swarms/KEY/sent.json    how much the donor has uploaded of each version
 //	swarms/KEY/idle.json    what is being fetched in the background
 //	swarms/KEY/replies/     fingerprints of replies, by which a conversation keeps its version of a model
 //	swarms/KEY/unrecorded/  the versions that have given replies in private, which leave no fingerprints
@@ -38,6 +39,7 @@ const (
 	Address = "address.json"
 	Idle    = "idle.json"
 	Replies = "replies"
+	Sent    = "sent.json"
 
 	// formerAges is a file that a donor's folder may still have. Nothing reads it.
 	formerAges = "ages.json"
@@ -51,7 +53,7 @@ const swarmsDir = "swarms"
 
 // OwnsName reports whether a file or folder with this name, in a node's folder, holds what the node knows of its swarms.
 func OwnsName(name string) bool {
-	return slices.Contains([]string{swarmsDir, Library, Peers, Voucher, Idle, formerAges}, name)
+	return slices.Contains([]string{swarmsDir, Library, Peers, Voucher, Idle, Sent, formerAges}, name)
 }
 
 // Claim returns a swarm's folder. It first moves any files that an earlier version of Kestrel left in nodeDir itself.
