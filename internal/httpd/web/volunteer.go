@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/estimate"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
@@ -22,6 +24,7 @@ func Volunteer(nodes func() []node.Member, traffic func() limits.Status) http.Ha
 	v := volunteer{nodes, traffic}
 	mux := newSite("volunteer.html", v.state, v.grid)
 	mux.Handle("GET /ui/forecast", jsonHandler(v.forecast))
+	mux.Handle("GET /ui/donated", jsonHandler(v.donated))
 	return selfContained(mux)
 }
 
@@ -32,6 +35,8 @@ type volunteer struct {
 
 type volunteerState struct {
 	Models []catalog.Model `json:"models"`
+	// BestFits names the quantisation that suits this machine, of each model that has several.
+	BestFits []string `json:"best_fits"`
 	// Withdrawn names the models that are no longer published, but are still on this machine. A name may come twice.
 	Withdrawn []string `json:"withdrawn"`
 	Trackers  int      `json:"trackers"`
@@ -82,6 +87,7 @@ func (v volunteer) state(*http.Request) (any, error) {
 	}
 	// A model that embeds or reranks cannot chat.
 	s.Models = slices.DeleteFunc(s.Models, func(m catalog.Model) bool { return m.Facts.Purpose != gguf.Chat })
+	s.BestFits = append([]string{}, estimate.BestFits(s.Models, chatter.MemoryBytes())...)
 	for _, n := range nodes {
 		s.add(n)
 	}
@@ -119,10 +125,22 @@ func (s *volunteerState) add(n node.Member) {
 func (v volunteer) forecast(r *http.Request) (any, error) {
 	for _, n := range v.nodes() {
 		if n, ok := n.(*node.Chatter); ok {
-			return n.Forecast(r.Context(), r.FormValue("model"))
+			promptBytes, _ := strconv.Atoi(r.FormValue("prompt_bytes")) // Without it, the prompt is a typical one.
+			f, err := n.Forecast(r.Context(), r.FormValue("model"))
+			return f.ForPrompt(promptBytes), err
 		}
 	}
 	return nil, nil
+}
+
+// donated returns what the donor, if one is running, holds and has sent of each version. That takes a pass over all of its slices.
+func (v volunteer) donated(*http.Request) (any, error) {
+	for _, n := range v.nodes() {
+		if n, ok := n.(*node.Donor); ok {
+			return n.Donated(), nil
+		}
+	}
+	return []inventory.Donated{}, nil
 }
 
 // These constants are the states that the volunteer's map shows for a slice, such as absent or arriving. They are in the

@@ -33,7 +33,7 @@ func newSite(page string, state, grid func(*http.Request) (any, error)) *http.Se
 // selfContained sets a content security policy, so that the browser loads nothing from other sites for the page.
 func selfContained(site http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src 'self' data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
 		w.Header().Set("Cache-Control", "no-store")
 		site.ServeHTTP(w, r)
 	})

@@ -135,6 +135,21 @@ func TestADonorSeesWhatItKeeps(t *testing.T) {
 	page.await("#caution", "textContent", "meaningless words")
 }
 
+func TestADonorSeesWhatItHasSentOfEachModel(t *testing.T) {
+	t.Parallel()
+	swarm := nodetest.New(t)
+	donor := swarm.StartDonor(node.Config{DiskBytes: 1e6})
+	page := browse(t, serve(t, "", siteWith(donor, nil)))
+	page.await("#kept", "textContent", "66 slices")
+	page.click("#by-model:not([hidden]) summary")
+	page.await("#donated td", "textContent", "0 B")
+	swarm.Seed.Close()
+	chatting := browse(t, serve(t, "", volunteerSite(swarm.StartChatter(node.Config{}))))
+	chatting.await("#send", "disabled", "false")
+	chatting.say("hello")
+	page.await("#donated td", "textContent", " kB")
+}
+
 func TestADonorSeesThatItIsShutOut(t *testing.T) {
 	t.Parallel()
 	swarm := nodetest.New(t)

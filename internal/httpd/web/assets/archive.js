@@ -61,6 +61,6 @@ function turnOf(from) {
     ...pick(from, { id: "string", attempt: "number?", prompt: "string", content: "string", reasoning: "string", cutShort: "boolean?", error: "string?" }),
     ...(from.tokens ? pick(from, { tokens: "number", tokensPerS: "number" }) : {}),
     version: from.version ? pick(from.version, { version: "string", retired: "string?", confirmed: "boolean?" }) : undefined,
-    files: from.files?.map((/** @type {any} */ file) => pick(file, { name: "string", text: "string" })),
+    files: from.files?.map((/** @type {any} */ file) => pick(file, { name: "string", text: "string", picture: "string?" })),
   };
 }

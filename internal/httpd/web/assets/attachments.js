@@ -1,4 +1,4 @@
-// This module keeps the text files that are attached to the message being written.
+// This module keeps the text files and the pictures that are attached to the message being written.
 
 import { button, byId, bytes, element, plain, remember } from "./page.js";
 
@@ -7,12 +7,22 @@ import { button, byId, bytes, element, plain, remember } from "./page.js";
 // maxBytes limits one message's files together. It is more than most models' contexts hold, and a browser stores little more.
 const maxBytes = 2_000_000;
 
+// maxPixels is the longest side of a picture. Models see no finer, and the whole conversation is sent with each message.
+const maxPixels = 1280;
+
 /** @type {Attachment[]} */
 let attached = JSON.parse(sessionStorage.getItem("files") ?? "[]");
 let reading = 0;
+let modelSees = false;
+
+/** @param {boolean} sees is whether the selected model takes pictures. */
+export function allowPictures(sees) {
+  modelSees = sees;
+}
 
 /** isReading returns whether a file is still being read, which a message that was sent now would lack. */
 export const isReading = () => reading > 0;
+export const peek = () => attached;
 export const isEmpty = () => attached.length === 0;
 
 /** take returns the files, or undefined if there are none, and begins a new message. */
@@ -23,10 +33,11 @@ export function take() {
 }
 
 /**
- * chip returns an element that names a file, and opens to show its text.
+ * chip returns an element that names a file, and opens to show its text, or else that shows a picture.
  * @param {Attachment} file
  */
-export function chip({ name, text }) {
+export function chip({ name, text, picture }) {
+  if (picture) return Object.assign(element("img", "", "file"), { src: picture.startsWith("data:") ? picture : "", alt: name });
   const details = element("details", "", "file");
   details.append(element("summary", name));
   details.addEventListener("toggle", () => details.append(element("pre", text)), { once: true });
@@ -54,10 +65,27 @@ function decode(data) {
   try {
     text = new TextDecoder(marked ?? "utf-8", { fatal: true }).decode(data);
   } catch {
-    throw new Error("It is not text in UTF-8 or UTF-16. Only such files can be attached, and no pictures or PDFs.");
+    throw new Error("It is not text in UTF-8 or UTF-16. Only such files and pictures can be attached.");
   }
-  if (text.includes("\0") || text.startsWith("%PDF-")) throw new Error("Only text files can be attached, and no pictures or PDFs.");
+  if (text.includes("\0") || text.startsWith("%PDF-")) throw new Error("Only text files and pictures can be attached, and no PDFs.");
   return text;
+}
+
+/**
+ * shrunk returns a picture as a JPEG in a data: URL. That also drops what a camera has noted in the file, such as the place.
+ * @param {File} file
+ */
+async function shrunk(file) {
+  if (!modelSees) throw new Error("This model cannot see pictures.");
+  const picture = await createImageBitmap(file).catch(() => Promise.reject(new Error("This browser cannot read the picture.")));
+  const scale = Math.min(1, maxPixels / Math.max(picture.width, picture.height));
+  const [width, height] = [picture.width, picture.height].map((pixels) => Math.ceil(pixels * scale));
+  const canvas = Object.assign(document.createElement("canvas"), { width, height });
+  const pen = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+  pen.fillStyle = "white"; // A JPEG has no transparency.
+  pen.fillRect(0, 0, width, height);
+  pen.drawImage(picture, 0, 0, width, height);
+  return canvas.toDataURL("image/jpeg", 0.9);
 }
 
 /** @param {File[]} files */
@@ -66,10 +94,12 @@ async function attach(files) {
   reading++;
   for (const file of files) {
     try {
-      const total = attached.reduce((sum, { text }) => sum + text.length, file.size);
+      const isPicture = file.type.startsWith("image/") && file.type !== "image/svg+xml";
+      const picture = isPicture ? await shrunk(file) : undefined;
+      const total = attached.reduce((sum, other) => sum + (other.picture ?? other.text).length, picture?.length ?? file.size);
       if (total > maxBytes) throw new Error(`A message's files may have ${bytes(maxBytes)} together.`);
-      const text = decode(new Uint8Array(await file.arrayBuffer()));
-      show([...attached, { name: file.name, text }]);
+      const text = picture ? "" : decode(new Uint8Array(await file.arrayBuffer()));
+      show([...attached, { name: file.name, text, picture }]);
     } catch (error) {
       refusals.push(`${file.name} is not attached. ${plain(error)}`);
     }

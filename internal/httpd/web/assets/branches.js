@@ -2,7 +2,7 @@
 // conversation that has the turns before it. Nothing is overwritten, so no tab can undo what another has saved. Conversations that
 // descend from the same one are a family, which the list shows as one entry.
 
-/** @typedef {{ name: string, text: string }} Attachment */
+/** @typedef {{ name: string, text: string, picture?: string }} Attachment has no text if it has a picture, which is a data: URL. */
 /** @typedef {{ id: string, prompt: string, content: string, reasoning: string, files?: Attachment[] }} Turn */
 /**
  * @typedef {object} Conversation

@@ -5,7 +5,7 @@ import * as attachments from "./attachments.js";
 import { alternatives, familyOf, listed } from "./branches.js";
 import * as conversations from "./conversations.js";
 import { render } from "./markdown.js";
-import { $, ask, button, copyButton, count, element, plain, remember } from "./page.js";
+import { $, ask, button, bytes, copyButton, count, element, plain, remember } from "./page.js";
 
 // events dispatches "change" when the model changes, and when a reply begins or ends.
 export const events = new EventTarget();
@@ -13,12 +13,21 @@ export const isReplying = () => replying !== null;
 // isAwaitingReply returns whether the conversation that is open is waiting for a reply, whichever tab asked for it.
 export const isAwaitingReply = () => current.turns.some(isUnderWay);
 
+// promptBytes returns about how long the next request would be.
+export function promptBytes() {
+  const turns = [...current.turns, { prompt: $("#prompt").value, files: attachments.peek(), content: "" }];
+  const texts = turns.flatMap(({ prompt, content, files = [] }) => [prompt, content, ...files.map(({ text }) => text)]);
+  return texts.reduce((sum, text) => sum + text.length, current.settings.system?.length ?? 0);
+}
+
 // replying is { conversation, turn, controller } while a reply is in progress, and otherwise null.
 let replying = null;
 // current is the conversation that is open.
 let current = null;
 // offered has the names of the models to choose from.
 let offered = { published: [], withdrawn: [] };
+// labels has what the list says of a model beside its name, by that name.
+let labels = new Map();
 // editing is { turn, text } while the user is changing a message that has been sent, and otherwise null.
 let editing = null;
 // family has the other branches of the open conversation.
@@ -47,7 +56,13 @@ function rememberChoices() {
 }
 
 // offer sets the models to choose from: those that are published, and the withdrawn ones that are still on this machine.
-export function offer(published, withdrawn) {
+// A model's quantisations stand together, with the one that fits this machine best first.
+export function offer(models, bestFits, withdrawn) {
+  const families = Map.groupBy(models, ({ name }) => name.split(":")[0]);
+  const fitsBest = ({ name }) => bestFits.includes(name);
+  const published = [...families.values()].flatMap((members) => members.toSorted((a, b) => fitsBest(b) - fitsBest(a)).map(({ name }) => name));
+  const quantisations = [...families.values()].filter((members) => members.some(fitsBest)).flat();
+  labels = new Map(quantisations.map((m) => [m.name, ` · ${bytes(m.bytes)}${fitsBest(m) ? " · best fit" : ""}`]));
   offered = { published, withdrawn };
   if (showModel()) changed();
 }
@@ -59,7 +74,7 @@ function showModel() {
   current.model ||= names[0] ?? "";
   const choices = [...new Set([...names, current.model])].filter(Boolean);
   if (choices.join() !== [...$("#model").options].map((option) => option.value).join()) {
-    $("#model").replaceChildren(...choices.map((name) => new Option(name, name)));
+    $("#model").replaceChildren(...choices.map((name) => new Option(name + (labels.get(name) ?? ""), name)));
   }
   $("#model").value = current.model;
   showSend();

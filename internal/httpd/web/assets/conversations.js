@@ -125,11 +125,13 @@ export function all() {
 
 // message returns what the model gets of the user's part of a turn. Each file is fenced by more backquotes than it has in a row.
 function message({ prompt, files = [] }) {
-  const fenced = files.map(({ name, text }) => {
+  const fenced = files.filter(({ picture }) => !picture).map(({ name, text }) => {
     const fence = "`".repeat((text.match(/`{3,}/g) ?? []).reduce((longest, run) => Math.max(longest, run.length + 1), 3));
     return `File: ${name}\n${fence}\n${text.replace(/\r?\n$/, "")}\n${fence}`;
   });
-  return [...fenced, prompt].filter(Boolean).join("\n\n");
+  const text = [...fenced, prompt].filter(Boolean).join("\n\n");
+  const pictures = files.filter(({ picture }) => picture).map(({ picture }) => ({ type: "image_url", image_url: { url: picture } }));
+  return pictures.length > 0 ? [...pictures, { type: "text", text }] : text;
 }
 
 // request returns the body of the chat completion that asks for the last turn's reply. It leaves out earlier turns that got

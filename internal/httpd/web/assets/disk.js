@@ -1,6 +1,6 @@
 // This module runs the buttons that start and stop the donating of disk.
 
-import { ask, byId, plain } from "./page.js";
+import { ask, byId, bytes, get, plain, poll, row } from "./page.js";
 
 // restartMs is how long after a start has been accepted the node may take to come back as a donor.
 const restartMs = 60_000;
@@ -46,6 +46,14 @@ async function start(size) {
   setTimeout(() => isStarting() || expectDonor(0), restartMs + 1);
 }
 
+const byModel = /** @type {HTMLDetailsElement} */ (byId("by-model"));
+byModel.ontoggle = poll(async () => {
+  if (!byModel.open) return;
+  /** @type {{ name: string, version: string, bytes: number, sent_bytes: number }[]} */
+  const donated = await get("ui/donated");
+  byId("donated").replaceChildren(...donated.map((d) => row(d.name, d.version, bytes(d.bytes), bytes(d.sent_bytes))));
+}, () => 5000);
+
 /**
  * showDonation offers to start donating, or to stop.
  * @param {{ slices: number } | null} donor
@@ -55,6 +63,7 @@ async function start(size) {
 export function showDonation(donor, isLeaving, unservedBytes) {
   const isDonating = donor !== null && !isLeaving;
   if (isDonating) expectDonor(0);
+  byModel.hidden = donor === null;
   byId("donate").hidden = isDonating || isStarting();
   byId("leave").hidden = !isDonating && unservedBytes === 0;
   byId("leaving").hidden = !isLeaving;

@@ -4,10 +4,11 @@
 // node goes to the Selection that asked for it, and only the current one is drawn. So however late an answer is, no figure and
 // no button belongs to another model than the selected one.
 
+import { allowPictures } from "./attachments.js";
 import { SliceMap } from "./map.js";
 import { ask, byId, bytes, count, duration, get, number, plain, poll } from "./page.js";
 
-/** @typedef {{ name: string, engine: string, slices: number, bytes: number, description?: string, license?: string }} Model */
+/** @typedef {{ name: string, engine: string, slices: number, bytes: number, description?: string, license?: string, facts?: { sees?: boolean } }} Model */
 /**
  * @typedef {object} Grid is the answer of ui/map.
  * @property {number} local_slices
@@ -55,7 +56,7 @@ class Selection {
 
   /** @param {string} path */
   get(path) {
-    return get(`${path}?model=${encodeURIComponent(this.name)}`, { signal: this.requests.signal });
+    return get(`${path}?model=${encodeURIComponent(this.name)}&prompt_bytes=${promptBytes}`, { signal: this.requests.signal });
   }
 }
 
@@ -63,6 +64,8 @@ class Selection {
 let machine = { models: [], withdrawn: [], isDonor: false, bytesPerS: 0 };
 let selected = new Selection("");
 let isReplying = false;
+// promptBytes is the length of the prompt that the forecast is for.
+let promptBytes = 0;
 
 const listed = () => machine.models.find(({ name }) => name === selected.name);
 
@@ -104,6 +107,19 @@ export function update(latest) {
   machine = latest;
   draw();
   if (!wasListed) refreshGridNow();
+}
+
+/**
+ * expectPrompt says how long the next prompt is, since a long one needs more of the model.
+ * @param {number} length
+ */
+export function expectPrompt(length) {
+  // Each forecast measures this machine's speed, so small changes get none.
+  const isFarOff = Math.abs(length - promptBytes) > Math.max(120, Math.min(length, promptBytes) / 4);
+  if (!isFarOff || selected.forecast?.first === false) return;
+  promptBytes = length;
+  selected.changes++;
+  refreshForecastNow();
 }
 
 /** prefetch fetches what a message is likely to need, once for each message. Merely selecting a model downloads nothing. */
@@ -175,6 +191,7 @@ byId("remove").onclick = async () => {
 /** draw sets every element that is about a model, so that nothing is left of an earlier one. */
 function draw() {
   const model = listed();
+  allowPictures(Boolean(model?.facts?.sees));
   const grid = model ? selected.grid : null;
   const isWithdrawn = !model && machine.withdrawn.includes(selected.name);
   const about = [model?.description, model?.license && `Licence: ${model.license}`].filter(Boolean).join(" · ");

@@ -22,6 +22,12 @@ export function element(tag, text = "", className = "") {
   return Object.assign(document.createElement(tag), { textContent: text, className });
 }
 
+export function row(...cells) {
+  const tr = element("tr");
+  tr.append(...cells.map((text) => element("td", text)));
+  return tr;
+}
+
 export const button = (text, onclick, className = "") => Object.assign(element("button", text, `quiet ${className}`), { onclick });
 
 export function copyButton(text) {

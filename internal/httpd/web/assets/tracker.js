@@ -2,7 +2,7 @@
 // the relay.
 
 import { SliceMap } from "./map.js";
-import { $, bytes, count, duration, element, get, number, poll, showFigure, showLink } from "./page.js";
+import { $, bytes, count, duration, element, get, number, poll, row, showFigure, showLink } from "./page.js";
 
 const shades = [
   { from: 0, colour: "--copies-0", label: "no copy" },
@@ -58,12 +58,6 @@ async function refresh() {
 }
 
 const sum = (items, key) => items.reduce((total, item) => total + item[key], 0);
-
-function row(...cells) {
-  const tr = element("tr");
-  tr.append(...cells.map((text) => element("td", text)));
-  return tr;
-}
 
 function showTotals(status) {
   const chatters = sum(status.peers.filter((p) => p.role === "chatter"), "count");

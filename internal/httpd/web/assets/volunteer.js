@@ -62,6 +62,7 @@ async function refreshState() {
   const recentBytesPerS = speedometer.read(state.waiting.received_bytes, state.waiting.limit_bytes_per_s);
   const bytesPerS = state.traffic.paused ? 0 : recentBytesPerS;
   showWaiting(state, bytesPerS);
+  model.expectPrompt(chat.promptBytes());
   const isFirst = last === null;
   last = { state, at: performance.now() };
   if (isFirst) refreshDonationNow();
@@ -69,7 +70,7 @@ async function refreshState() {
   else if (state.shut_out) showLink(`Shut out: ${plain(state.shut_out)}`, false);
   else if (state.trackers > 0) showLink(`Connected to ${count(state.trackers, "tracker")}`, true);
   else showLink("No tracker answers; what is on this machine still works", false);
-  chat.offer(state.models.map((m) => m.name), state.withdrawn);
+  chat.offer(state.models, state.best_fits, state.withdrawn);
   model.update({ models: state.models, withdrawn: state.withdrawn, isDonor: Boolean(state.donor), bytesPerS });
 }
 
