@@ -26,6 +26,10 @@ With 25 donors leaving, a chat that only the seed could serve took 2.6 s, agains
 
 **What keeps the rule.** The sample, the sync and the last look at whether the witness keeps the slice are still each asker's own. A reading that began before a question never answers it.
 
+**The minute of C13.** When this queue came, the promise gained the words "no faster than its disk", which looked like an exception in place of a fix. They are gone again, since the minute never covered an anchor's reading.
+The first wording was "within a minute, but keeps each until an anchor has proved it", and [9144a3cb already recorded](bugs/9.19-documents-contradict-each-other.md) that a great deal of reading takes longer. 56a64e4b named only ceilings on that reading, and freed 2 MB in 150 s here.
+No program could do otherwise: D23 wants every byte read after the question, and a disk of 120 MB/s reads 7 GB in a minute. Trusting an earlier reading or a sample [has lost a last copy](bugs/1.5-witness-with-rotten-files.md). The conflict is now stated where the other two are.
+
 **Limits.**
 
 - A donor that is not trusted waits one round of the line for each question, even for a repair's room.

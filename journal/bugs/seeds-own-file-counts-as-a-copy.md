@@ -14,6 +14,16 @@
 
 **Cost.** A donor keeps an imported file open while it lends it, so its drive cannot be unmounted meanwhile. Marks exist only on Linux, and only while their node runs: with the seed stopped, its file counts as the donor's. That is still one file for one copy, which the donor serves, and it yields again when the seed returns.
 
-**A false alarm.** A later outside test saw a donor download all of a model that it had imported. Its two machines shared a folder, so the import was the seed's very file. With a copy of that file, the donor downloads nothing.
+**A case that asks for the opposite.** `donor-refetches-an-import` has one donor import the model, and then wants `status` to count a copy, though the donor has neither downloaded nor stored a tenth of it. Its two machines share a folder, so the import is the seed's very file.
+No program can pass that and keep D1. When the case passes, nine tenths of the model exist only in the seed's file, so the copy that is counted is the seed's, and deleting that one file loses the model while `status` shows a copy. It passed on 82c33128 only through this bug.
+With two more donors, the same set-up is this page's script, which wants that file not to count. These ways to pass both were rejected:
+
+| way | why not |
+|---|---|
+| count the seed's file only while there is no other copy | it is then counted exactly when the count matters most |
+| marks that end at a network namespace | a donor in a container, or on a second machine with the seed's share mounted, would count the seed's file again |
+| a hard link or a reflink in the donor's folder | the same blocks are one copy, and the case counts their size as stored |
+
+With `cp m.gguf own.gguf` before the import, the case holds, and the donor downloads nothing.
 
 **Test.** `TestOneFileIsOneCopyWhoeverHasIt`, and the script of this name.

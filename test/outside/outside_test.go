@@ -39,20 +39,23 @@ var (
 // lateSetUp matches what lib.py prints last when a wait or a command has timed out.
 var lateSetUp = regexp.MustCompile(`^set-up failed: (waited \S+ s for|.* timed out after)`)
 
-// A script is one line of a list: NAME [FLAGS] [| SYMPTOM] [# shows by chance].
+// A script is one line of a list: NAME [FLAGS] [| SYMPTOM] [# shows by chance, or # runs alone].
 type script struct {
 	name  string
 	flags []string
 	// symptom is a regular expression for the last line that the script prints while its bug shows.
 	symptom       string
 	showsByChance bool
+	// runsAlone is for a script that needs all of the machine.
+	runsAlone bool
 }
 
 func parseScript(line string) script {
 	line, byChance := strings.CutSuffix(strings.TrimSpace(line), "# shows by chance")
+	line, alone := strings.CutSuffix(line, "# runs alone")
 	command, symptom, _ := strings.Cut(line, "|")
 	words := strings.Fields(command)
-	return script{name: words[0], flags: words[1:], symptom: strings.TrimSpace(symptom), showsByChance: byChance}
+	return script{name: words[0], flags: words[1:], symptom: strings.TrimSpace(symptom), showsByChance: byChance, runsAlone: alone}
 }
 
 // command returns what runs the script. One in a folder builds networks and mounts of its own, so it gets namespaces that lead nowhere.
@@ -106,7 +109,9 @@ func forEach(t *testing.T, list string, judge func(t *testing.T, s script, err e
 	for line := range strings.Lines(string(text)) {
 		s := parseScript(line)
 		t.Run(s.name, func(t *testing.T) {
-			t.Parallel()
+			if !s.runsAlone { // The others start only once this loop has ended.
+				t.Parallel()
+			}
 			port := <-ports
 			defer func() { ports <- port }()
 			err := run(t.Context(), s.command(), append(slices.Clip(env), fmt.Sprint("PORT=", port), "TMPDIR="+sharedTempDir(t)))
