@@ -1,6 +1,6 @@
 # A donor with terabytes
 
-**Decision.** A donor takes orders while it checks its disk, and works on 4,096 slices at a time wherever it need not compare them all. It keeps no index on its disk. This stands.
+**Decision.** A donor takes orders while it checks its disk, and works on 4,096 slices at a time wherever it need not compare them all, and on 16,384 where it must. It keeps no index on its disk. This stands.
 
 **Problem.** With 200,000 slices a donor peaked at 522 MB, and its `leave` at 943 MB. After every start it followed no tracker until it had read everything, which is nine hours for 4 TB on a hard disk.
 
@@ -18,10 +18,29 @@ An index that is trusted after a clean stop would count copies sooner, but could
 
 The first three changes were not measured apart. In the heap's profile, `leave`'s plan had taken 170 MB, and the table of times 20 MB. The store's index takes about 60 MB, or 300 bytes a slice.
 
+That still missed 200 MB, by up to 35. `test/outside/disk/large-donor-memory.py` now repeats the measurement, and these came next. The megabytes are of the live heap, in profiles taken at its peak.
+
+| change | gain |
+|---|--:|
+| passes that last, such as the scrub, the watch on files and the sweep, hold a pointer to each slice instead of its hash | 27 MB |
+| the order of the first check is kept by 6 bytes of each hash | about 10 MB |
+| an entry has one time instead of two, and a pointer for its unverified chunks | 9 MB |
+| `WholeBytes` no longer copies every slice into a growing list | 40 MB of garbage at each call |
+| a lowered `disk` first sorts 48 bytes for each slice, and then compares 16,384 at a time | about 190 MB, by calculation |
+
+| peak of resident memory, single runs | before | after |
+|---|--:|--:|
+| `donate` | 218 MB | 166 MB |
+| `donate`, with `disk` lowered to a tenth | not run | 174 MB |
+| `leave`, which took 130 s | 223 to 235 MB | 176 MB |
+
+**The enforced limit** is one on the process's data. An idle program has 127 MB that is mapped and never touched, which is why it once crashed under a limit of 200 MB, so the script adds that, and subtracts the program's own file.
+It is stricter than a limit on resident memory, since the heap's freed pages stay mapped: it found `WholeBytes`, which no profile of the live heap had shown.
+
 **What remains.**
 
-- A later run, with a heap profiler and on busier cores, peaked at 214 and 235 MB. The rest is spread over several lists of all hashes, of 6 MB each.
-- Without the program's file the table's last peaks are under 190 MB, but the donor crashed under `prlimit --data=200000000`, which also counts what is mapped and never used. No limit on resident memory was tried.
-- A lowered `disk` and `--force` still compare all slices, at about 1 kB each.
+- `--force` on a lowered `disk` still compares all slices, at about 1 kB each.
+- Among over 16,384 slices, one that becomes scarcer during a round moves back only within its own part. It still needs its anchor's proof.
+- A seed proves 128 slices a second to a donor that is not trusted, so that one's `leave` takes 26 minutes.
 - The garbage collector is set at the start, so a donor that grows large within one run keeps the default until its next.
 - Slices that are not checked yet are repaired elsewhere if they are below three copies.

@@ -41,7 +41,7 @@ func adviseOnOldVersions(ctx context.Context, env *environment, root catalog.Key
 	ctx, cancel := context.WithTimeout(ctx, samplePatience)
 	defer cancel()
 	download := env.meterDownload()
-	defer download.Save()
+	defer func() { _ = download.Save() }() // At worst a few slices are missing from the month's count.
 	fileless := node.Fileless(ctx, folder, c, publish.Options{Allow: download.Allow, Received: download.Receive})
 	return advise(oldVersions{fileless, slices.DeleteFunc(retired, func(m catalog.Model) bool { return hasVersion(fileless, m) })})
 }

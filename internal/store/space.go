@@ -1,8 +1,9 @@
 package store
 
 import (
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // Space says how much a store holds, and how much it really has room for.
