@@ -97,6 +97,7 @@ func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *s
 		SeedDir:       env.dir.Node(wire.Seed),
 		Invite:        invite,
 		Build:         buildVersion(),
+		TellOfNewer:   env.tellOfNewer,
 		Log:           log.With("role", role),
 		Listen:        env.node.listen,
 		Paused:        env.node.pausedFor,

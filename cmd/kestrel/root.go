@@ -2,16 +2,12 @@ package main
 
 import (
 	"fmt"
-	"runtime/debug"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 )
-
-// version is the program's version. The release build sets it with -ldflags, and it is otherwise empty.
-var version string
 
 // operatorGroup is the title and the id of the group of an operator's commands.
 const operatorGroup = "Run a swarm:"
@@ -82,13 +78,6 @@ saved for every later command (kestrel config max-upload 5Mbit).`,
 // isSetting reports whether any command takes a setting of this name.
 func isSetting(root *cobra.Command, name string) bool {
 	return slices.ContainsFunc(root.Commands(), func(c *cobra.Command) bool { return settings.IsSetting(c.Flag(name)) })
-}
-
-func buildVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		return info.Main.Version
-	}
-	return version
 }
 
 // takes returns a check that a command has from minArgs to maxArgs arguments. Its error is the command's usage line.

@@ -27,6 +27,8 @@ type Config struct {
 	Listen string
 	// Build names this program's release, which `kestrel status` shows.
 	Build string
+	// TellOfNewer, if it is set, is called with the number of each later release that a tracker turns out to run.
+	TellOfNewer func(number string)
 
 	// DiskBytes caps the size of the slices on the disk. A donor must have a cap. For a chatter, zero means no cap.
 	DiskBytes int64

@@ -22,7 +22,8 @@ import (
 // Peer is a node that trades slices with others, which every role but the tracker does.
 type Peer struct {
 	*Node
-	sent inventory.Sent
+	sent  inventory.Sent
+	newer newerRelease
 	// The field trackers sends this node's queries to the trackers, or to stand-ins while no tracker answers. The field
 	// trackerClient never uses stand-ins.
 	trackers      *standin.Client
@@ -60,11 +61,13 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 	if p.role == wire.Donor {
 		imported = downloads.Imports.Linked
 	}
+	p.newer = newerRelease{own: p.cfg.Build, tell: p.cfg.TellOfNewer}
 	p.trackerClient = trackerclient.New(trackerclient.Config{
 		Answered: p.localTracker.answeredAt,
 		Host:     p.host, Metadata: p.metadata, Holdings: holdings, Private: p.cfg.Private, Patience: p.cfg.Patience, Log: p.log,
 		Imported:    imported,
 		Build:       p.cfg.Build,
+		HeardBuild:  p.newer.hear,
 		PeersPath:   filepath.Join(p.swarmDir, swarmdir.Peers),
 		VoucherFile: filepath.Join(p.swarmDir, swarmdir.Voucher),
 		Served:      p.served, Upload: p.up,

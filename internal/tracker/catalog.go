@@ -25,6 +25,7 @@ func (t *Tracker) followMetadata() {
 	defer t.mu.Unlock()
 	catalog := t.cfg.Metadata.Catalog()
 	state := &wire.State{Ready: t.state.Ready, CatalogVersion: catalog.Version, CatalogDigest: catalog.Stamp().Digest, CatalogConfirmed: t.state.CatalogConfirmed}
+	state.Software = wire.Running(t.cfg.Build)
 	var layouts []index.Layout
 	for _, m := range t.cfg.Metadata.Models() {
 		if catalog.IsStaged(m.ID()) {

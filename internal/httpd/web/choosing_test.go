@@ -94,3 +94,13 @@ func TestAPictureIsShrunkAndSentOnlyToAModelThatSees(t *testing.T) {
 		t.Errorf("the request is %.300s", body)
 	}
 }
+
+func TestThePageSaysThatTheSwarmRunsANewerVersion(t *testing.T) {
+	t.Parallel()
+	swarm := nodetest.New(t)
+	addr := swarm.Tracker.Self().Addrs[0]
+	swarm.Tracker.Close()
+	swarm.StartTracker(node.Config{DataDir: swarm.TrackerDir(), Listen: addr, Build: "0.10.0+1a2b3c4d"})
+	page := browse(t, serve(t, "", volunteerSite(swarm.StartChatter(node.Config{Build: "0.9.0"}))))
+	page.await("#newer", "textContent", "runs Kestrel 0.10.0, which is newer")
+}

@@ -40,6 +40,8 @@ type volunteerState struct {
 	// Withdrawn names the models that are no longer published, but are still on this machine. A name may come twice.
 	Withdrawn []string `json:"withdrawn"`
 	Trackers  int      `json:"trackers"`
+	// NewerRelease is the number of a later version of Kestrel that the swarm runs, or is empty.
+	NewerRelease string `json:"newer_release"`
 	// ShutOut is the reason why the trackers reject this machine. It is empty if they accept it.
 	ShutOut       string `json:"shut_out"`
 	SentBytes     int64  `json:"sent_bytes"`
@@ -84,10 +86,12 @@ func (v volunteer) state(*http.Request) (any, error) {
 		ShutOut:   first.ShutOut(),
 		Traffic:   v.traffic(),
 		Paths:     make(map[string]int),
+
+		NewerRelease: first.NewerRelease(),
 	}
 	// A model that embeds or reranks cannot chat.
 	s.Models = slices.DeleteFunc(s.Models, func(m catalog.Model) bool { return m.Facts.Purpose != gguf.Chat })
-	s.BestFits = append([]string{}, estimate.BestFits(s.Models, chatter.MemoryBytes())...)
+	s.BestFits = estimate.BestFits(s.Models, chatter.MemoryBytes())
 	for _, n := range nodes {
 		s.add(n)
 	}

@@ -49,6 +49,9 @@ type Config struct {
 	// Answered, if it is not nil, is told which tracker has answered as one, and at which address, once in each session.
 	Answered func(wire.PeerID, netip.AddrPort)
 
+	// HeardBuild, if it is not nil, is told which build a tracker says that it runs. It must not use the Client.
+	HeardBuild func(string)
+
 	// Forgetful keeps the Client from remembering the peers that trackers name. It saves memory in a load test, which has thousands of Clients in one process.
 	Forgetful bool
 
@@ -94,6 +97,7 @@ type Client struct {
 	// holdersAsked counts the calls of Holders.
 	holdersAsked atomic.Uint64
 	answered     func(wire.PeerID, netip.AddrPort)
+	heardBuild   func(string)
 
 	// mu guards the fields that follow it, and also the state of every link and session.
 	mu       sync.Mutex
@@ -163,6 +167,7 @@ func New(cfg Config) *Client {
 		transfers:  make(map[wire.PeerID]transfer),
 
 		answered:    cfg.Answered,
+		heardBuild:  cfg.HeardBuild,
 		served:      cfg.Served,
 		upload:      cfg.Upload,
 		voucherFile: cfg.VoucherFile,

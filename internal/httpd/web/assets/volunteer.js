@@ -70,7 +70,8 @@ async function refreshState() {
   else if (state.shut_out) showLink(`Shut out: ${plain(state.shut_out)}`, false);
   else if (state.trackers > 0) showLink(`Connected to ${count(state.trackers, "tracker")}`, true);
   else showLink("No tracker answers; what is on this machine still works", false);
-  chat.offer(state.models, state.best_fits, state.withdrawn);
+  $("#newer").textContent = state.newer_release ? `This swarm runs Kestrel ${state.newer_release}, which is newer. Install that when you can.` : "";
+  chat.offer(state.models, state.best_fits ?? [], state.withdrawn);
   model.update({ models: state.models, withdrawn: state.withdrawn, isDonor: Boolean(state.donor), bytesPerS });
 }
 
