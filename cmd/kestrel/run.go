@@ -179,6 +179,7 @@ func runModel(ctx context.Context, env *environment, talk *conversation.Conversa
 	if err != nil {
 		return suggestSwarm(env.dir.Swarms(env.join), model, err)
 	}
+	forecast = forecast.ForPrompt(len(prompt))
 	if forecast.Unsupported != "" {
 		return errors.New(forecast.Unsupported)
 	}
