@@ -16,3 +16,14 @@ On Linux the two builds have the same `libggml-base.so`; on Windows the backend 
 
 Wine lacks three calls that Go makes, which the test supplies or patches out; none of that is in a release. It also found a hang in two runs of seven. Two children started at once, one inherited the other's standard error,
 and waiting for the dead one never ended. Windows itself should not leak that handle, but the wait is now bounded everywhere.
+
+## Numbers, signatures and news of a newer version
+
+**The number is a file,** `cmd/kestrel/VERSION`, and the commit is added to it. It used to come from `git describe`, but tags do not survive every copy of a repository, so most builds had no number. The workflow refuses a tag that differs from the file.
+
+**Signatures are Sigstore's attestations,** which name the workflow and the commit. A key of the project's own would have to live in the same workflow's secrets, so it would prove no more, and could be lost.
+The workflow drafts the release, and a maintainer publishes it. It has been checked with actionlint, and has never run. Nor has the image or the compose file, for lack of a container runtime and a base image.
+
+**A page links to the project's archives** for the systems that its operator has none for. Fetching them, or their checksums, would have every `share` call on GitHub unasked. A build that is no release has nothing to link to.
+
+**A node learns of a newer version from its tracker,** which states its own in each `State`. The version that most members run could be forged by any of them, and asking a server of the project's would tell it who runs Kestrel. The notice has only a checked number, and no address.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds the release for one platform, as a folder and as an archive of it. It needs Go and npm,
-# and for Windows zip; whoever unpacks it needs none of them.
+# for Linux micromamba, and for Windows zip; whoever unpacks it needs none of them.
 #
 #   packaging/archive.sh linux/amd64 dist
 set -euo pipefail
@@ -12,13 +12,13 @@ cd "$(dirname "$0")/.."
 
 name=kestrel-$os-$arch
 dir=$out/$name
-version=$(git describe --tags --always)
 rm -rf "$dir" "$dir.zip"
 mkdir -p "$dir/models" "$dir/completions"
 
 export CGO_ENABLED=0
-GOOS=$os GOARCH=$arch go build -ldflags "-s -w -X main.version=${version#v}" -o "$dir/" ./cmd/kestrel
+GOOS=$os GOARCH=$arch go build -ldflags "-s -w" -o "$dir/" ./cmd/kestrel
 go run ./cmd/kestrel engine install --platform "$1" --llama-dir "$dir/engine"
+[ "$1" != linux/amd64 ] || go run ./cmd/kestrel engine install --pictures --llama-dir "$dir/engine"
 for shell in bash zsh fish; do
   go run ./cmd/kestrel completion "$shell" >"$dir/completions/kestrel.$shell"
 done

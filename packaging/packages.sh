@@ -7,7 +7,7 @@ set -euo pipefail
 out=$(cd "$2" && pwd)
 cd "$(dirname "$0")/.."
 
-VERSION=$(git describe --tags 2>/dev/null || echo v0.0.0)
+VERSION=$(cat cmd/kestrel/VERSION)
 export VERSION ARCH=$1 RELEASE=$out/kestrel-linux-$1
 for format in deb rpm; do
   go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.46.3 package --config packaging/nfpm.yaml --packager "$format" --target "$out"

@@ -1,9 +1,11 @@
-# Runs .ci/run on every change, and then builds the release. It publishes nothing: the archives are kept with the run.
+# Runs .ci/run on every change, and then builds the archives and the image. It publishes nothing: the archives are kept with the run.
 name: ci
 
 on:
   push:
+    branches: ["**"]
   pull_request:
+  workflow_call:
 
 permissions:
   contents: read
@@ -23,19 +25,19 @@ jobs:
       - run: git config --global --add safe.directory "$PWD"
       - run: .ci/run
 
-  release:
+  build:
     needs: test
-    if: github.event_name == 'push'
+    if: github.event_name == 'push' && github.ref_type == 'branch'
     runs-on: ubuntu-latest
     timeout-minutes: 60
     steps:
       - uses: actions/checkout@v4
-        with:
-          fetch-depth: 0 # a release is named after the last tag
       - uses: actions/setup-go@v5
         with:
           go-version-file: go.mod
+      - uses: mamba-org/setup-micromamba@v2 # which fetches the library that reads pictures
       - run: make release
+      - run: docker build -f packaging/Dockerfile -t kestrel dist && docker run --rm kestrel demo
       - uses: actions/upload-artifact@v4
         with:
           name: kestrel

@@ -82,7 +82,7 @@ func servePublicPage(env *environment, n *node.Tracker, addr string, offer func(
 		return func() {}, nil
 	}
 	// The offer may come from a web server, which is not asked during a pause.
-	page := sync.OnceValue(func() http.Handler { return web.Public(n, offer()) })
+	page := sync.OnceValue(func() http.Handler { return web.Public(n, offer().WithPublished(buildVersion())) })
 	if !n.Host().Paused() {
 		page()
 	}

@@ -18,11 +18,9 @@ import (
 func Pack(dir, program, engineDir string) (Offer, error) {
 	archive := Archive{OS: runtime.GOOS, Arch: runtime.GOARCH}
 	write := writeTar
-	suffix := ".tar.gz"
 	files := []packedFile{{"kestrel", program}}
 	if archive.OS == "windows" {
 		write = writeZip
-		suffix = ".zip"
 		files[0].name += ".exe"
 	}
 	files = append(files, filesIn(filepath.Dir(program), `^LICENSE(S-web\.txt)?$`, "")...)
@@ -31,7 +29,7 @@ func Pack(dir, program, engineDir string) (Offer, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return Offer{}, err
 	}
-	out, err := os.Create(filepath.Join(dir, archive.folder()+suffix))
+	out, err := os.Create(filepath.Join(dir, archive.folder()+archive.suffix()))
 	if err != nil {
 		return Offer{}, err
 	}

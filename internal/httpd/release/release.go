@@ -40,6 +40,8 @@ type Archive struct {
 	SHA256 string
 	// URL is where to download the archive. It may be relative to the swarm's page.
 	URL string
+	// Published means that the archive is the project's own, and not the operator's.
+	Published bool
 }
 
 // An Offer is the set of archives that a swarm's page offers for download. The zero value has none.

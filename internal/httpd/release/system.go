@@ -68,5 +68,12 @@ func (a Archive) ChecksumCommand() string {
 	return map[string]string{"linux": "sha256sum ", "darwin": "shasum -a 256 ", "windows": "Get-FileHash "}[a.OS] + a.Name
 }
 
+func (a Archive) suffix() string {
+	if a.OS == "windows" {
+		return ".zip"
+	}
+	return ".tar.gz"
+}
+
 // folder returns the name of the folder that the archive unpacks to.
 func (a Archive) folder() string { return "kestrel-" + a.OS + "-" + a.Arch }
