@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,8 @@ const (
 	// rereadBytesPerTurn limits how many bytes of seemingly unchanged files are verified again
 	// before a turn ends, so that the user does not wait long for that.
 	rereadBytesPerTurn = 128 << 20
+	// maxVerifiers is how many files are verified at once while the user waits for the program to exit.
+	maxVerifiers = 8
 	// firstRetry and maxRetry bound the pause between two tries to save what a turn could not.
 	firstRetry = time.Second
 	maxRetry   = time.Minute
@@ -195,10 +198,30 @@ func (k *keeper) close(recall recaller) {
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	defer k.cache.Pin(k.kept)()
-	if lost, err := k.restore(ctx, slices.Concat(k.due(time.Now())), recall); len(lost) > 0 {
-		k.log.Warn("some weights that the last reply used could not be saved to disk; after a restart they will have to be fetched again", "err", err)
+	var failure error
+	for group := range slices.Chunk(slices.Concat(k.due(time.Now())), min(runtime.NumCPU(), maxVerifiers)) {
+		if ctx.Err() != nil {
+			break
+		}
+		if lost, err := k.restore(ctx, k.damaged(group), recall); len(lost) > 0 {
+			failure = err
+		}
+	}
+	if failure != nil {
+		k.log.Warn("some weights that the last reply used could not be saved to disk; after a restart they will have to be fetched again", "err", failure)
 	}
 	k.restoreEarlier(ctx, k.ofEarlierTurns(), recall)
+}
+
+// damaged verifies the files of some slices all at once, and returns those that are not intact.
+func (k *keeper) damaged(group []int) []int {
+	intact := make([]bool, len(group))
+	var reads sync.WaitGroup
+	for i, slice := range group {
+		reads.Go(func() { intact[i] = k.verify(slice) })
+	}
+	reads.Wait()
+	return slices.DeleteFunc(slices.Clone(group), func(slice int) bool { return intact[slices.Index(group, slice)] })
 }
 
 // verifyAndRestore verifies the files of some slices, and replaces those that are missing or

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	psutil "github.com/shirou/gopsutil/v4/process"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
@@ -336,24 +337,38 @@ func (e *Engine) withChild(ctx context.Context, onAcquire func(slices []int), us
 	}
 	f := e.feeder
 	f.onAcquire = onAcquire
-	release, err := f.holdDense(ctx)
+	// The child starts while the dense weights arrive, since the link would otherwise idle while it does.
+	var (
+		release func()
+		child   *process
+		started bool
+	)
+	both, bothCtx := errgroup.WithContext(ctx)
+	both.Go(func() (err error) {
+		release, err = f.holdDense(bothCtx)
+		return err
+	})
+	both.Go(func() (err error) {
+		child, started, err = e.runningChild(bothCtx, &f)
+		return err
+	})
+	err := both.Wait()
+	if release != nil {
+		defer release()
+	}
 	if err != nil {
 		return err
 	}
-	defer release()
-	for retried := false; ; retried = true {
-		child, started, err := e.runningChild(ctx, &f)
-		if err != nil {
-			return err
-		}
-		// A child process that died or froze between chats is discovered only now. If it has not
-		// sent any of the reply, start a new one and try again.
-		emitted, err := use(ctx, child, &f)
-		mayRetry := !retried && !started && !emitted
-		if !mayRetry || !errors.Is(err, ErrCrashed) {
-			return err
-		}
+	// A child process that died or froze between chats is discovered only now. If it has not
+	// sent any of the reply, start a new one and try again.
+	emitted, err := use(ctx, child, &f)
+	if started || emitted || !errors.Is(err, ErrCrashed) {
+		return err
 	}
+	if child, _, err = e.runningChild(ctx, &f); err == nil {
+		_, err = use(ctx, child, &f)
+	}
+	return err
 }
 
 // runningChild returns the child process, and starts one if none is alive.
