@@ -22,8 +22,8 @@ import (
 const (
 	// tick is how often packets are taken from the nodes and handed to them.
 	tick = 2 * time.Millisecond
-	// bundleEvery is how often each machine is sent the packets for its nodes. They spend that much of their delay waiting for it.
-	bundleEvery = 8 * time.Millisecond
+	// Packets spend most of their delay waiting for others that go to the same machine. They leave bundleLead before the first is due.
+	bundleLead = 3 * tick
 	// wheelTicks bounds how far ahead a packet can be due.
 	wheelTicks = 2048
 
@@ -166,6 +166,8 @@ type bundler struct {
 type bundle struct {
 	message []byte
 	began   time.Duration
+	// firstDue is the earliest time at which one of its packets is due.
+	firstDue time.Duration
 }
 
 func (b *bundler) collect() {
@@ -211,7 +213,9 @@ func (b *bundler) send(k packet, now time.Duration) {
 	if len(next.message) == 0 {
 		next.message = append(next.message, make([]byte, messageHeadBytes+4)...)
 		next.began = now
+		next.firstDue = due
 	}
+	next.firstDue = min(next.firstDue, due)
 	next.message = binary.BigEndian.AppendUint16(next.message, uint16(len(k)))
 	next.message = binary.BigEndian.AppendUint32(next.message, uint32((due - next.began).Microseconds()))
 	next.message = append(next.message, k...)
@@ -219,12 +223,12 @@ func (b *bundler) send(k packet, now time.Duration) {
 
 func (s *site) blocks(k packet) bool { return k.isUDP() && s.router.node.Link.TCPOnly }
 
-// flush sends the bundles that are old enough. Each begins with its age in microseconds.
+// flush sends the bundles that can wait no longer. Each begins with its age in microseconds.
 func (b *bundler) flush() {
 	now := b.now()
 	for machine := range b.bundles {
 		next := &b.bundles[machine]
-		if len(next.message) == 0 || now-next.began < bundleEvery-tick/2 {
+		if len(next.message) == 0 || next.firstDue-now > bundleLead {
 			continue
 		}
 		binary.BigEndian.PutUint32(next.message[messageHeadBytes:], uint32((now - next.began).Microseconds()))

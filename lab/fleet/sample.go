@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-commons/kestrel/lab/member"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
@@ -104,13 +105,15 @@ func (s sample) describe(before sample) string {
 	return line.String()
 }
 
-// coreTimes returns how long the machine's cores have worked, and have been idle for its disk.
+// coreTimes returns how long the machine's cores have worked, and have been idle for its disk. Linux times idleness
+// exactly, but only samples work at its ticks, with which the nodes' timers keep step.
 func coreTimes() (busyS, diskWaitS float64) {
 	const ticksPerS = 100
-	var user, nice, system, idle, disk, hard, soft, stolen float64
+	var work, idle, disk float64
 	stat, _ := os.ReadFile("/proc/stat")
-	_, _ = fmt.Sscanf(string(stat), "cpu %g %g %g %g %g %g %g %g", &user, &nice, &system, &idle, &disk, &hard, &soft, &stolen)
-	return (user + nice + system + hard + soft + stolen) / ticksPerS, disk / ticksPerS
+	_, _ = fmt.Sscanf(string(stat), "cpu %g %g %g %g %g", &work, &work, &work, &idle, &disk)
+	cores := strings.Count(string(stat), "\ncpu")
+	return float64(cores)*time.Duration(member.Now()).Seconds() - (idle+disk)/ticksPerS, disk / ticksPerS
 }
 
 // usedBytes returns how much of the machine's memory is not available.
