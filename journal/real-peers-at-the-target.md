@@ -10,3 +10,6 @@ The target's peak is some 500,000 chunks a second among 19,000 processes, which 
 The simulation has no sockets, locks or processors.
 
 So we rehearse with a tenth of the swarm on a tenth of the machines, which shows how many the whole needs, and then run the whole on that many.
+
+A second question came up during that run, in which the seed had all 4,000 of its connections and used 0.9 cores, under one lock. Where does it break if the crowd comes faster, and what happens to such a crowd when every tracker dies?
+That takes over 4,000 chatters at once, and so about 20 machines, for five minutes.
