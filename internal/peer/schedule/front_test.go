@@ -41,7 +41,7 @@ func TestTheOnlyHolderFirstSendsWhatItHasNotPassedToAFastUplink(t *testing.T) {
 		l.request(repeater, 5*time.Second, head)
 		l.request(l.addVolunteer(4, holderChunksPerS, 0), 0, wire.Ask{Chunks: manifest.ChunkRange(0, 8)})
 		l.At(l.clock.Add(c.waited))
-		if repeats := l.upload.next().requester == repeater; repeats != c.repeats {
+		if repeats := l.upload.next(l.upload.contenders()).requester == repeater; repeats != c.repeats {
 			t.Errorf("%s. They are sent again first: %v", name, repeats)
 		}
 	}

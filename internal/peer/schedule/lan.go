@@ -26,11 +26,13 @@ func (d *downloader) comesOverLAN(w *want, suppliers []supplier) bool {
 	})
 }
 
-// serveLAN sends the requesters on the LAN all that their connections take, in the order in which each asked.
-func (u *uploader) serveLAN() {
-	for _, n := range u.requesters {
+// serveLAN sends the requesters on the LAN all that their connections take, in the order in which each asked. It reports whether it sent anything.
+func (u *uploader) serveLAN(among []*neighbour) (served bool) {
+	for _, n := range among {
 		for n.onLAN && len(n.queue) > 0 && !u.backedUp(n) {
 			u.upload(choice{requester: n}, 0)
+			served = true
 		}
 	}
+	return served
 }
