@@ -32,12 +32,6 @@ func (d *downloader) laneOf(n *neighbour, class wire.Class) lane {
 func (d *downloader) idleLane(n *neighbour) lane {
 	l := lane{source: n, rate: d.rate(n)}
 	l.freeS = n.rttS + d.silenceS(n) + d.LeadChunks*d.chunkBytes/l.rate + d.BusyWaitS*n.load
-	if last := len(n.unacked) - 1; last >= 0 {
-		l.freeS += max(0, d.UploadWaitS-d.now.since(n.unacked[last].at))
-	}
-	if d.isStillSilent(n) {
-		l.freeS += d.HedgeS
-	}
 	return l
 }
 
