@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -55,13 +56,13 @@ func StartTracker(ctx context.Context, cfg Config) (*Tracker, error) {
 func (t *Tracker) keepHistory() {
 	history := publish.HistoryIn(t.swarmDir)
 	confirmations := t.tracker.Confirmations()
-	var saved catalog.Stamp
+	var saved []byte
 	for {
 		changed := t.metadata.Changed()
-		envelope := t.metadata.Envelope()
-		if c, err := catalog.Inspect(envelope); err == nil && c.Stamp() != saved {
-			saved = c.Stamp()
-			history.Keep(saved, envelope, c.Lineage())
+		if envelope := t.metadata.Envelope(); envelope != nil && !bytes.Equal(envelope, saved) {
+			saved = envelope
+			c, _ := catalog.Inspect(envelope) // The Store has verified it.
+			history.Keep(c.Stamp(), envelope, c.Lineage())
 		}
 		select {
 		case <-t.ctx.Done():

@@ -186,17 +186,26 @@ func (t *Tracker) takeManifest(s *session, m *wire.Manifest) {
 	if len(m.Raw) == 0 || !wanted {
 		return
 	}
+	id := manifest.Sum(m.Raw).ModelID()
+	_, had := t.cfg.Metadata.Model(id)
 	if _, err := t.cfg.Metadata.Profiles.Take(m); errors.Is(err, metadata.ErrNotSaved) {
 		t.cfg.Log.Warn("could not save a model's manifest to disk, so it is kept in memory only", "error", err)
 	}
-	t.followMetadata()
-	id := manifest.Sum(m.Raw).ModelID()
+	// Indexing takes a pass over every model, so a tracker that is filling an empty disk leaves that to its next tick.
+	const manyMissing = 16
+	if len(t.cfg.Metadata.Missing()) < manyMissing {
+		t.followMetadata()
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, indexed := range t.index.Models() {
 		if len(m.Profile) > 0 && indexed.Layout.ID() == id {
 			applyProfile(indexed, t.cfg)
 		}
+	}
+	if _, taken := t.cfg.Metadata.Model(id); taken && !had {
+		t.manifestsAskedAt = time.Time{}
+		t.seekManifests(time.Now())
 	}
 }
 

@@ -86,9 +86,9 @@ func (f *folder) load(root catalog.Key) (*state, error) {
 	f.saved[spareCatalogFile] = bytes.Equal(spare, s.envelope)
 	for _, entry := range s.catalog.All() {
 		if m, ok := f.loadManifest(entry.Manifest); ok {
-			s.models = append(s.models, m)
+			s.addListed(m)
 		} else if m, ok := f.loadSpareManifest(entry.Manifest); ok {
-			s.models = append(s.models, m)
+			s.addListed(m)
 		}
 	}
 	f.recover(s)

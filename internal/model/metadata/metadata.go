@@ -64,6 +64,8 @@ type state struct {
 	envelope []byte
 	// models holds the listed manifests that this node has, in the catalogue's order.
 	models []*manifest.Manifest
+	// byID holds the same manifests.
+	byID map[manifest.ModelID]*manifest.Manifest
 	// retired holds the manifests that the catalogue no longer lists, most recently listed first.
 	retired []Retired
 	// staged holds the entries that a Store from OpenReleased leaves out of catalog. unreleased holds the manifests
@@ -184,21 +186,28 @@ func (l *Store) RewriteAllDamaged() error {
 // next returns the state that follows s when c is the catalogue, with those of the added manifests that c lists.
 // Every other manifest that was listed becomes retired.
 func (s *state) next(c catalog.Catalog, envelope []byte, added ...*manifest.Manifest) *state {
-	all := s.withProofs()
-	for _, m := range added {
-		if lists(c, m.Hash()) && !slices.ContainsFunc(all, func(r Retired) bool { return r.Hash() == m.Hash() }) {
-			all = append(all, Retired{Manifest: m})
-		}
+	known := make(map[manifest.Hash]*manifest.Manifest)
+	for _, m := range slices.Concat(added, s.versions()) {
+		known[m.Hash()] = m
 	}
-	next := &state{catalog: c, envelope: envelope, retired: all, staged: s.staged}
+	next := &state{catalog: c, envelope: envelope, staged: s.staged}
 	next.unreleased = slices.DeleteFunc(slices.Clone(s.unreleased), func(m *manifest.Manifest) bool { return lists(c, m.Hash()) })
 	for _, entry := range c.All() {
-		if i := slices.IndexFunc(next.retired, func(r Retired) bool { return r.Hash() == entry.Manifest }); i >= 0 {
-			next.models = append(next.models, next.retired[i].Manifest)
-			next.retired = slices.Delete(next.retired, i, i+1)
+		if m := known[entry.Manifest]; m != nil {
+			next.addListed(m)
 		}
 	}
+	next.retired = slices.DeleteFunc(s.withProofs(), func(r Retired) bool { return next.listsOwn(r.Hash()) })
 	return next
+}
+
+// addListed adds a manifest to a state that is not yet current.
+func (s *state) addListed(m *manifest.Manifest) {
+	if s.byID == nil {
+		s.byID = make(map[manifest.ModelID]*manifest.Manifest)
+	}
+	s.models = append(s.models, m)
+	s.byID[m.ID()] = m
 }
 
 // replace makes s the current state, and saves it.
@@ -321,6 +330,9 @@ func (l *Store) Models() []*manifest.Manifest { return l.current.Load().listed()
 // Missing returns the catalogue's models whose manifests this node has not fetched yet.
 func (l *Store) Missing() (missing []catalog.Model) {
 	s := l.current.Load()
+	if len(s.models) == len(s.catalog.Models)+len(s.catalog.Staged) {
+		return nil
+	}
 	for _, entry := range s.catalog.All() {
 		if _, ok := s.model(entry.ID()); !ok {
 			missing = append(missing, entry)
@@ -335,10 +347,8 @@ func (l *Store) Model(id manifest.ModelID) (*manifest.Manifest, bool) {
 }
 
 func (s *state) model(id manifest.ModelID) (*manifest.Manifest, bool) {
-	for _, m := range s.models {
-		if m.ID() == id {
-			return m, true
-		}
+	if m := s.byID[id]; m != nil {
+		return m, true
 	}
 	for _, m := range s.unreleased {
 		if m.ID() == id && s.isStaged(m.Hash()) {

@@ -119,15 +119,23 @@ func (s *state) versions() []*manifest.Manifest {
 }
 
 func (s *state) has(h manifest.Hash) bool {
-	return slices.ContainsFunc(s.versions(), func(m *manifest.Manifest) bool { return m.Hash() == h })
+	return s.listsOwn(h) || slices.ContainsFunc(s.retired, func(r Retired) bool { return r.Hash() == h })
+}
+
+// listsOwn reports whether a manifest is among the models.
+func (s *state) listsOwn(h manifest.Hash) bool {
+	m := s.byID[h.ModelID()]
+	return m != nil && m.Hash() == h
 }
 
 // withProofs returns every manifest in s, each with a catalogue that lists it. The listed ones come
 // first, as they would be if they were retired now.
 func (s *state) withProofs() (all []Retired) {
-	for _, m := range s.models {
-		entry, _ := s.catalog.Model(m.ID())
-		all = append(all, Retired{Manifest: m, Since: time.Now(), URL: entry.URL, envelope: s.envelope, listedIn: s.catalog.Version, listedBy: s.catalog.Key})
+	now := time.Now()
+	for _, entry := range s.catalog.All() {
+		if m := s.byID[entry.ID()]; m != nil {
+			all = append(all, Retired{Manifest: m, Since: now, URL: entry.URL, envelope: s.envelope, listedIn: s.catalog.Version, listedBy: s.catalog.Key})
+		}
 	}
 	return append(all, s.retired...)
 }

@@ -212,6 +212,7 @@ func (x *Index) withdraw(m *Model) {
 	x.rememberDonors(m)
 	for _, p := range x.peers {
 		p.inventories = slices.DeleteFunc(p.inventories, func(inv *inventory) bool { return inv.model == m })
+		delete(p.byModel, m)
 		x.endTasks(p, func(t *Task) bool { return t.Slice.model == m })
 	}
 	for i := range m.Slices {

@@ -48,6 +48,8 @@ type Peer struct {
 	reported time.Time
 
 	inventories []*inventory
+	// byModel is nil unless the peer has too many inventories to search, as the seed of a large catalogue does.
+	byModel map[*Model]*inventory
 	// Unwanted lists the models of which a donor takes no copies.
 	Unwanted []manifest.ModelID
 
@@ -75,7 +77,23 @@ type inventory struct {
 	imported *bitset
 }
 
+func (p *Peer) addInventory(added *inventory) {
+	const maxSearched = 16
+	p.inventories = append(p.inventories, added)
+	if p.byModel == nil && len(p.inventories) > maxSearched {
+		p.byModel = make(map[*Model]*inventory)
+	}
+	if p.byModel != nil {
+		for _, inv := range p.inventories[len(p.byModel):] {
+			p.byModel[inv.model] = inv
+		}
+	}
+}
+
 func (p *Peer) inventory(m *Model) *inventory {
+	if p.byModel != nil {
+		return p.byModel[m]
+	}
 	for _, inv := range p.inventories {
 		if inv.model == m {
 			return inv
@@ -193,6 +211,7 @@ func (x *Index) Leave(p *Peer) {
 		s.removeHolder(p)
 	}
 	p.inventories = nil
+	p.byModel = nil
 	x.setUplink(p, 0)
 	x.subnets.leave(p)
 	delete(x.peers, p.ID)

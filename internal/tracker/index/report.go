@@ -30,7 +30,7 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 	inv := p.inventory(m)
 	if inv == nil {
 		inv = &inventory{model: m}
-		p.inventories = append(p.inventories, inv)
+		p.addInventory(inv)
 	}
 	inv.hearUnchecked(p, news)
 	inv.hearImported(p, news)
