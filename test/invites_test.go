@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -91,5 +92,44 @@ func TestShareGivesTheChecksumOfTheProgramThatItsPageOffers(t *testing.T) {
 	check(t, err)
 	if got := fmt.Sprintf("%x", hash.Sum(nil)); got != told[1] {
 		t.Errorf("the download's checksum is %s, but share said %s", got, told[1])
+	}
+}
+
+func TestAPublisherReleasesFromItsOwnMachine(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	s.seed.kill()
+	s.seed = s.operator.daemon("seed") // A publisher dials the seed at its listed address.
+	alice := newMachine(t)
+	alice.run("join", strings.TrimSpace(s.operator.run("invite", "alice", "--publishes", "alice-*")))
+	first, second := generate(t, 2), generate(t, 3)
+	alice.begin("publish", first, "--name", "alice-1").fail("kestrel donate")
+	alice.donate(1)
+	alice.begin("publish", first, "--name", model).fail("may not publish", "alice-*")
+	alice.begin("withdraw", model).fail("may not publish")
+	s.volunteer().begin("publish", first, "--name", "alice-1").fail("may not publish")
+	wantChat := func(file string) {
+		t.Helper()
+		s.volunteer().begin("run", "--max-tokens", strconv.Itoa(tokens), "alice-1", prompt).wantReply(reference(t, file, prompt, tokens))
+	}
+
+	alice.run("publish", first, "--name", "alice-1")
+	wantChat(first)
+	alice.run("publish", second, "--name", "alice-1", "--staged")
+	s.awaitCatalog()
+	wantChat(first)
+	alice.run("release", "alice-1")
+	s.awaitCatalog()
+	wantChat(second)
+	if log := s.seed.stderr.String(); strings.Contains(log, "level=ERROR") {
+		t.Errorf("the seed has logged an error:\n%s", log)
+	}
+	wantWords(t, s.operator.run("invite", "--list"), "publishes alice-*")
+
+	alice.run("withdraw", "alice-1")
+	s.operator.run("invite", "alice", "--publishes", "")
+	alice.begin("publish", first, "--name", "alice-1").fail("may not publish")
+	if c := s.catalog(); len(c.All()) != 1 {
+		t.Errorf("the catalogue lists %v", c.All())
 	}
 }

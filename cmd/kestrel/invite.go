@@ -15,6 +15,7 @@ import (
 
 func newInviteCommand(env *environment) *cobra.Command {
 	var revoke, list, leaveOpen bool
+	var publishes []string
 	cmd := &cobra.Command{
 		Use:   "invite [NAME]",
 		Short: "Print an invite to your swarm, or revoke one",
@@ -25,6 +26,9 @@ an invite with its own name, you can later revoke that invite alone.
 An invite also has the addresses of a few donors that have set --in-invites. Newcomers can join through them while
 the operator's machine is down. Anybody who joined with the public invite can print that again, with fresh
 addresses. It then has the address of their own donor too, if that is running.
+
+With --publishes, the invite's holder can publish, replace and withdraw the models with those names, from their
+own machine. Your kestrel host signs for them, so it must be running. Their models stay if you revoke the invite.
 
 To revoke an invite whose name this machine has lost, give its key from --list, or the invite itself.
 
@@ -39,6 +43,8 @@ made. There, --revoke asks you to revoke the public invite first.`,
 				return listInvites(env)
 			case revoke && len(args) == 0:
 				return errors.New("say which invite to revoke; `kestrel invite --list` names them")
+			case cmd.Flags().Changed("publishes") && len(args) == 0:
+				return errors.New("say whose invite may publish, as in `kestrel invite alice --publishes 'qwen*'`")
 			case revoke:
 				return revokeInvite(cmd.Context(), env, args[0], leaveOpen)
 			case len(args) == 0 && !env.dir.RunsSwarm():
@@ -46,13 +52,17 @@ made. There, --revoke asks you to revoke the public invite first.`,
 			case len(args) == 0:
 				return printPublicInvite(cmd.Context(), env)
 			}
-			return makeInvite(cmd.Context(), env, args[0])
+			if cmd.Flags().Changed("publishes") {
+				return makeInvite(cmd.Context(), env, func(f *publish.Folder) (catalog.Invite, error) { return publish.AllowPublisher(f, args[0], publishes) })
+			}
+			return makeInvite(cmd.Context(), env, func(f *publish.Folder) (catalog.Invite, error) { return f.NamedInvite(args[0]) })
 		},
 	}
 	cmd.Flags().BoolVar(&revoke, "revoke", false, "revoke the invite with this name")
 	cmd.Flags().BoolVar(&list, "list", false, "list the invites' names")
 	cmd.Flags().BoolVar(&leaveOpen, "leave-open", false, "revoke an invite although its users may still get in, by working out the public one")
-	cmd.MarkFlagsMutuallyExclusive("revoke", "list")
+	cmd.Flags().StringSliceVar(&publishes, "publishes", nil, "let this invite's holder publish under these `names`, which may end in *; '' takes that back")
+	cmd.MarkFlagsMutuallyExclusive("revoke", "list", "publishes")
 	env.declareJSON(cmd)
 	return cmd
 }
@@ -91,12 +101,12 @@ func passOnInvite(ctx context.Context, env *environment) error {
 	return reportInvite(env, invite)
 }
 
-func makeInvite(ctx context.Context, env *environment, name string) error {
+func makeInvite(ctx context.Context, env *environment, from func(*publish.Folder) (catalog.Invite, error)) error {
 	folder, err := env.openToSign(ctx)
 	if err != nil {
 		return err
 	}
-	invite, err := folder.NamedInvite(name)
+	invite, err := from(folder)
 	if err != nil {
 		return err
 	}
@@ -173,6 +183,9 @@ func listInvites(env *environment) error {
 			}
 			if in.Enrolled {
 				state += ", enrolled"
+			}
+			if in.Publishes != "" && !in.Revoked {
+				state += ", publishes " + in.Publishes
 			}
 			if in.Batch > 0 {
 				state += fmt.Sprintf(" (the key of a batch of %d invites)", in.Batch)

@@ -52,12 +52,22 @@ weights. Plain HTTP is refused, unless the server is on this machine's own netwo
 For a model on Hugging Face, give hf:OWNER/REPO:QUANTISATION, hf:OWNER/REPO/FILE, or the address of its page.
 The default quantisation is Q4_K_M. Publish uses the repository's current commit; write REPO@REVISION for
 another. For a gated model, set HF_TOKEN. Your token is never sent to the swarm, so each volunteer needs their
-own.`,
+own.
+
+A member whose invite the operator has made with --publishes can publish a file too, while kestrel donate is
+running on its machine, which serves the weights. It can also release and withdraw those names.`,
 		Example: `  kestrel publish Qwen3-30B-A3B-Q4_K_M.gguf --name qwen3
   kestrel publish hf:Qwen/Qwen3-30B-A3B-GGUF:Q4_K_M --name qwen3
   kestrel publish https://example.org/models/qwen3.gguf`,
 		Args: takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if !env.dir.RunsSwarm() {
+				s, err := newSubmitter(cmd.Context(), env)
+				if err != nil {
+					return err
+				}
+				return s.publish(cmd.Context(), &p, args[0])
+			}
 			folder, err := env.openToSign(cmd.Context())
 			if err != nil {
 				return err

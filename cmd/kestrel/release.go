@@ -30,9 +30,17 @@ donors, any member counts as one, so nobody has vouched for those copies. Keep t
 		Example: "  kestrel release qwen3\n  kestrel release qwen3 --when-ready",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			m, err := findStaged(env, args[0])
-			if err == nil {
-				err = releaseModel(cmd.Context(), env, m, whenReady)
+			var m catalog.Model
+			var err error
+			switch {
+			case env.dir.RunsSwarm():
+				if m, err = findStaged(env, args[0]); err == nil {
+					err = releaseModel(cmd.Context(), env, m, whenReady)
+				}
+			case whenReady:
+				err = errors.New("only the operator can use --when-ready; watch the copies with `kestrel status`, and then release the model without it")
+			default:
+				m, err = submitChange(cmd.Context(), env, publish.Release, args[0])
 			}
 			if err != nil {
 				return err

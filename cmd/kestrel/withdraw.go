@@ -2,6 +2,8 @@ package main
 
 import (
 	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 )
 
 func newWithdrawCommand(env *environment) *cobra.Command {
@@ -17,6 +19,14 @@ If the model has both a released and a staged version, the released one is withd
 		Example: "  kestrel withdraw qwen3",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if !env.dir.RunsSwarm() {
+				action := publish.Withdraw
+				if staged {
+					action = publish.Unstage
+				}
+				_, err := submitChange(cmd.Context(), env, action, args[0])
+				return err
+			}
 			folder, err := env.openToSign(cmd.Context())
 			if err != nil {
 				return err

@@ -22,7 +22,7 @@ const replacedFilesInterval = 10 * time.Second
 func (s *Seed) serve(snapshot publish.Snapshot) error {
 	s.offerMu.Lock()
 	defer s.offerMu.Unlock()
-	s.lacksRecords.Store(len(snapshot.Sources) < len(snapshot.Catalog.All()))
+	s.lacksRecords.Store(snapshot.LacksRecords)
 	retired := s.operator.RetiredSources(snapshot.Catalog)
 	s.published = withFiles(snapshot.Sources)
 	s.retired = withFiles(retired)
@@ -51,6 +51,9 @@ func (s *Seed) serve(snapshot publish.Snapshot) error {
 	errs := []error{openErr, waiting, err}
 	// The seed may have had this catalogue already, from a peer, but not its manifests.
 	for _, m := range manifests {
+		if _, had := s.metadata.Model(m.ID()); had {
+			continue
+		}
 		if _, err := s.metadata.Add(m.Raw()); waiting == nil {
 			errs = append(errs, err)
 		}

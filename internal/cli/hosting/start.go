@@ -177,6 +177,9 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	if isHost {
 		seed.Go(func(ctx context.Context) { followSwarm(ctx, folder, seed, cfg.Log) })
 	}
+	if isHost || !folder.MayBeOld() {
+		takeSubmissions(folder, seed, cfg.Log)
+	}
 	if enlistsNow {
 		return seed, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -45,6 +46,8 @@ type Access struct {
 	// Enrolled lists the named invites whose donors the operator trusts. A revoked invite stays on
 	// the list, because an empty list would make the copies of untrusted donors count again.
 	Enrolled []Key `json:"enrolled,omitempty"`
+	// Publishers gives the patterns, with spaces between them, of the names under which each invite's holder may publish.
+	Publishers map[Key]string `json:"publishers,omitempty"`
 	// TrustsEveryone means that the operator trusts all who can join not to lie about their copies.
 	// It matters only while no invite is enrolled.
 	TrustsEveryone bool `json:"trusts_everyone,omitempty"`
@@ -86,6 +89,14 @@ func (a Access) Trusts(ticket Key) bool { return a.Evicts() && a.MayWitness(tick
 // MayWitness reports whether a donor with this ticket may be one of an eviction's three witnesses.
 // That is never enough for a deletion, which also needs a holder that the operator answers for.
 func (a Access) MayWitness(ticket Key) bool { return !a.Enrols() || a.IsEnrolled(ticket) }
+
+// MayPublish reports whether the holder of an invite may stage, release and withdraw the model with this name.
+func (a Access) MayPublish(ticket Key, name string) bool {
+	return a.Lists(ticket) && slices.ContainsFunc(strings.Fields(a.Publishers[ticket]), func(pattern string) bool {
+		prefix, isOpen := strings.CutSuffix(pattern, "*")
+		return name == pattern || (isOpen && strings.HasPrefix(name, prefix))
+	})
+}
 
 // ValidEnrolled returns the enrolled invites that have not been revoked. It does not call Honours, which searches a list for each.
 func (a Access) ValidEnrolled() []Key {

@@ -130,6 +130,9 @@ type Model struct {
 	// URL is the address of the model's first file, if the model was published from a web server.
 	// In that case the seeds do not hold its weights.
 	URL string `json:"url,omitzero"`
+	// Publisher is the start of the key of the invite whose holder has published this version, or is empty if the operator has.
+	// The seeds do not hold such a version's weights either.
+	Publisher string `json:"publisher,omitzero"`
 	// NameReusedIn is the version of the catalogue in which the name was given to other weights after it had been
 	// withdrawn, or zero if it never was. It stands in for Catalog.Retired for the versions which that does not name.
 	NameReusedIn uint64 `json:"name_reused_in,omitzero"`

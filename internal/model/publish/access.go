@@ -4,13 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"iter"
 	"net/netip"
 	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -26,11 +24,6 @@ const (
 	OperatorInvite = "operator"
 	// ShareInvite is the name of the invite in the link that kestrel share prints.
 	ShareInvite = "share"
-)
-
-const (
-	invitesDir   = "invites"
-	ticketSuffix = ".pem"
 )
 
 // ErrRevoked means that the operator has revoked the invite that was asked for.
@@ -230,8 +223,8 @@ func (f *Folder) Revoke(name string) error {
 // mayNameAnother reports whether a key is revoked, and its name may stand for a valid invite in the swarm. The remedy for a
 // stolen folder frees the names, and an older backup knows nothing of what they were used for next.
 func (d *draft) mayNameAnother(key catalog.Key) bool {
-	names := d.folder.InviteNames()
-	isNameless := func(invite catalog.Key) bool { return invite != d.PublicTicket && names[invite] == "" }
+	names := sync.OnceValue(d.folder.InviteNames)
+	isNameless := func(invite catalog.Key) bool { return invite != d.PublicTicket && names()[invite] == "" }
 	// That remedy replaces every seed, so it has not been used since a catalogue that shares one with this.
 	validSinceRemedy := func(stamp catalog.Stamp) bool {
 		then, _ := d.folder.earlier(d.parent, stamp) // A catalogue that is not kept lists no invite.
@@ -426,6 +419,8 @@ type InviteState struct {
 	// Nameless means that the folder lacks the invite's ticket, as when it was made after the backup
 	// from which the folder was restored.
 	Nameless bool `json:"nameless,omitempty"`
+	// Publishes has the patterns of the names under which the invite's holder may publish.
+	Publishes string `json:"publishes,omitempty"`
 	// Batch is the number of invites that the key in Name stands for, if that is a batch's.
 	Batch int `json:"batch,omitempty"`
 }
@@ -438,7 +433,7 @@ func (f *Folder) Invites() ([]InviteState, error) {
 	}
 	states := []InviteState{{Name: PublicInvite, Revoked: !c.HasPublicInvite()}}
 	state := func(name string, key catalog.Key) InviteState {
-		return InviteState{Name: name, Revoked: !c.Honours(key), Enrolled: slices.Contains(c.Enrolled, c.EntryOf(key))}
+		return InviteState{Name: name, Revoked: !c.Honours(key), Enrolled: slices.Contains(c.Enrolled, c.EntryOf(key)), Publishes: c.Publishers[key]}
 	}
 	named := make(map[catalog.Key]bool)
 	for name, key := range f.tickets() {
@@ -455,57 +450,4 @@ func (f *Folder) Invites() ([]InviteState, error) {
 		states = append(states, s)
 	}
 	return states, nil
-}
-
-// tickets yields the name and the public key of each named invite's ticket that can be read, in the order of the names.
-func (f *Folder) tickets() iter.Seq2[string, catalog.Key] {
-	return func(yield func(string, catalog.Key) bool) {
-		files, _ := os.ReadDir(f.path(invitesDir)) // An invite whose ticket cannot be read is known by its key.
-		for _, file := range files {
-			name, isTicket := strings.CutSuffix(file.Name(), ticketSuffix)
-			if !isTicket || name == PublicInvite {
-				continue
-			}
-			if ticket, err := f.loadTicket(name); err == nil && !yield(name, ticket.Key()) {
-				return
-			}
-		}
-	}
-}
-
-// inviteName allows only lower case, because the name becomes a file name, and some file systems ignore case.
-var inviteName = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
-
-func checkInviteName(name string) error {
-	if !inviteName.MatchString(name) {
-		return fmt.Errorf("%.80q cannot name an invite: use up to 64 lower-case letters, digits and \"._-\"", name)
-	}
-	return nil
-}
-
-func (f *Folder) loadTicket(name string) (catalog.Signer, error) {
-	if err := checkInviteName(name); err != nil {
-		return catalog.Signer{}, err
-	}
-	return loadKey(f.ticketPath(name))
-}
-
-func (f *Folder) saveTicket(name string, ticket catalog.Signer) error {
-	if err := durable.Mkdir(f.path(invitesDir), 0o700); err != nil {
-		return err
-	}
-	return saveKey(f.ticketPath(name), ticket)
-}
-
-// saveNextTicket saves a ticket beside the one that it is to replace. An earlier one that is still there was never listed.
-func (f *Folder) saveNextTicket(name string, ticket catalog.Signer) error {
-	path := f.ticketPath(name) + nextTicketSuffix
-	if err := removeIfThere(path); err != nil {
-		return err
-	}
-	return saveKey(path, ticket)
-}
-
-func (f *Folder) ticketPath(name string) string {
-	return filepath.Join(f.dir, invitesDir, name+ticketSuffix)
 }

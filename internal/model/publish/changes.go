@@ -67,6 +67,11 @@ func facts(c catalog.Catalog) (lines []string) {
 			say("enrolment of invite %v", key)
 		}
 	}
+	for _, key := range c.Invites {
+		if names := c.Publishers[key]; names != "" {
+			say("leave for invite %v to publish %s", key, names)
+		}
+	}
 	for _, key := range c.RevokedDonors {
 		say("revocation of %v", key)
 	}

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -61,7 +62,7 @@ func (f *Folder) update(edit func(*draft) error) error {
 	copies := f.copiesAndSpare()
 	var someRefuse bool
 	err := f.commit(catalog.CheckRewritable, func(d *draft) error {
-		if err := checkAgainst(d.parent, copies); err != nil {
+		if err := cmp.Or(f.permit(d.parent), checkAgainst(d.parent, copies)); err != nil {
 			return err
 		}
 		someRefuse = len(aheadOf(d.parent, copies)) > 0

@@ -61,6 +61,8 @@ type Folder struct {
 	copies func() []Copy
 	// check may refuse any change. See WithCheck.
 	check func() error
+	// permit may refuse a change of the catalogue that it is given. See Submit.
+	permit func(catalog.Catalog) error
 	// warn reports what the operator should know of a change that has succeeded. See WithWarnings.
 	warn func(error)
 	// releaseStands holds what WithReleases was given.
@@ -71,6 +73,7 @@ func folderAt(dir string) *Folder {
 	return &Folder{
 		dir: dir, rootPath: filepath.Join(dir, RootFile),
 		copies: func() []Copy { return nil }, check: func() error { return nil }, warn: func(error) {},
+		permit: func(catalog.Catalog) error { return nil },
 	}
 }
 

@@ -111,7 +111,7 @@ func (c Copy) Lists(root catalog.Key, models ...catalog.Model) bool {
 // hasHeardOf reports whether c has released a version of a model, and needs a seed for it if m does.
 func hasHeardOf(c catalog.Catalog, m catalog.Model) bool {
 	entry, _ := c.Model(m.ID())
-	return c.IsReleased(m.ID()) && (entry.URL == "" || m.URL != "")
+	return c.IsReleased(m.ID()) && (needsSeed(entry) || !needsSeed(m))
 }
 
 // newestOf returns the newest genuine copy, or zero if there is none. One that this machine's nodes have saved stands

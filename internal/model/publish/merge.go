@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -70,6 +71,16 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c.Revoked = mergeSets(base.Revoked, ours.Revoked, theirs.Revoked)
 	c.Invites = without(mergeSets(base.Invites, ours.Invites, theirs.Invites), c.Revoked...)
 	c.Enrolled = mergeSets(base.Enrolled, ours.Enrolled, theirs.Enrolled)
+	c.Publishers = make(map[catalog.Key]string)
+	for _, side := range []catalog.Catalog{ours, theirs} {
+		for key := range side.Publishers {
+			names := func(c catalog.Catalog) []string { return strings.Fields(c.Publishers[key]) }
+			// A publisher that either side has dismissed gets none of the names that the other has added.
+			if dismissed := len(names(base)) > 0 && min(len(names(ours)), len(names(theirs))) == 0; !dismissed {
+				c.Publishers[key] = strings.Join(mergeSets(names(base), names(ours), names(theirs)), " ")
+			}
+		}
+	}
 	c.Batches = maps.Collect(maps.All(theirs.Batches))
 	for batch, count := range ours.Batches {
 		c.Batches[batch] = max(count, count+theirs.Batches[batch]-base.Batches[batch], theirs.Batches[batch])

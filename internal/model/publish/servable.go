@@ -97,5 +97,5 @@ func (f *Folder) announced() (versions []manifest.Hash) {
 // canServe reports whether a model's records are sound, and the seed has any files that it needs.
 func (s Snapshot) canServe(m catalog.Model, hasFiles func(manifest.Hash) bool) bool {
 	hasRecords := slices.ContainsFunc(s.Sources, func(source *Source) bool { return source.Manifest.Hash() == m.Manifest })
-	return hasRecords && (m.URL != "" || hasFiles(m.Manifest))
+	return m.Publisher != "" || (hasRecords && (m.URL != "" || hasFiles(m.Manifest)))
 }

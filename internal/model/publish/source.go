@@ -69,7 +69,7 @@ func (f *Folder) source(entry catalog.Model) (*Source, error) {
 		return nil, err
 	}
 	profile, _ := os.ReadFile(f.modelPath(h, profileSuffix)) // A model can do without.
-	if entry.URL != "" {
+	if !needsSeed(entry) {
 		return &Source{Manifest: m, Profile: profile}, nil
 	}
 	s := &Source{Manifest: m, Profile: profile, chunksPath: f.modelPath(h, chunksSuffix), offsets: hashOffsets(m.Layout)}
@@ -87,6 +87,9 @@ func (f *Folder) source(entry catalog.Model) (*Source, error) {
 	return s, nil
 }
 
+// needsSeed reports whether a version's weights come from the operator's files.
+func needsSeed(m catalog.Model) bool { return m.URL == "" && m.Publisher == "" }
+
 func (f *Folder) modelPath(h manifest.Hash, suffix string) string {
 	return filepath.Join(f.dir, ModelsDir, h.String()+suffix)
 }
@@ -97,6 +100,8 @@ type Snapshot struct {
 	Envelope []byte
 	Catalog  catalog.Catalog
 	Sources  []*Source
+	// LacksRecords means that some model which needs the seed is not among the Sources.
+	LacksRecords bool
 }
 
 // Snapshot reads the folder, without needing the signing key. If some model's
@@ -106,7 +111,10 @@ func (f *Folder) Snapshot() (Snapshot, error) {
 	s := Snapshot{Envelope: envelope, Catalog: c}
 	for _, entry := range c.All() {
 		source, sourceErr := f.source(entry)
-		if sourceErr != nil {
+		if sourceErr != nil && entry.Publisher != "" {
+			continue // It was published after a backup, and the donors have its manifest.
+		} else if sourceErr != nil {
+			s.LacksRecords = true
 			err = errors.Join(err, fmt.Errorf("model %s must be published again, with `%s` for its version %.12s: %w", entry.Name, publishCommand(c, entry), entry.Manifest, sourceErr))
 			continue
 		}

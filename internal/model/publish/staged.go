@@ -14,7 +14,7 @@ import (
 
 // publish puts a model in the draft, as released or as staged.
 func (d *draft) publish(entry catalog.Model, metadata gguf.Metadata, profile popularity.Profile, staged bool) error {
-	entry.About = aboutIn(metadata)
+	entry.About = firstOfEach(entry.About, aboutIn(metadata))
 	if !staged {
 		d.list(entry, profile)
 		return nil

@@ -134,7 +134,7 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker,
 	}
 	if _, listed := c.cfg.Metadata.Catalog().Named(model); listed || len(retired) == 0 {
 		var m *manifest.Manifest
-		if m, err = c.resolver.currentManifest(ctx, model); err == nil {
+		if m, err = c.resolver.orStaged(c.resolver.currentManifest)(ctx, model); err == nil {
 			err = try(m)
 		}
 	}

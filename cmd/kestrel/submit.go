@@ -1,0 +1,155 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
+	"github.com/kestrel-commons/kestrel/internal/cli/progress"
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/network/httprange"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A submitter does what publish, release and withdraw do in the folder of a member whom the operator lets publish.
+type submitter struct {
+	env    *environment
+	invite catalog.Invite
+	swarm  catalog.Catalog
+}
+
+// newSubmitter asks the trackers what this machine's invite may publish.
+func newSubmitter(ctx context.Context, env *environment) (*submitter, error) {
+	invite, err := env.dir.MemberInvite(env.join)
+	if err != nil {
+		_, err = env.dir.OpenOperator()
+		return nil, err
+	}
+	if err := env.checkOnline(); err != nil {
+		return nil, err
+	}
+	s := &submitter{env: env, invite: invite}
+	heard, err := s.askTrackers(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case heard.Denial != nil && s.swarm.Version == 0:
+		return nil, heard.Denial
+	case s.swarm.Version == 0:
+		return nil, errors.New("no tracker answers, and only the operator's machine can sign a change; try again later")
+	case s.swarm.Publishers[invite.Ticket.Key()] == "":
+		return nil, fmt.Errorf("%w in this folder, and its invite may not publish; start a swarm with `kestrel init`, or ask the operator for an invite from `kestrel invite NAME --publishes MODEL`", publish.ErrNoSwarm)
+	}
+	return s, nil
+}
+
+// askTrackers brings s.swarm up to date.
+func (s *submitter) askTrackers(ctx context.Context) (node.Heard, error) {
+	heard, err := node.AskCatalogsUntil(ctx, s.invite, catalog.NewSigner(), func(h node.Heard) bool { return len(h.Newest) > 0 })
+	for _, envelope := range heard.Envelopes {
+		if c, err := catalog.Verify(envelope, s.invite.Root); err == nil && c.Version > s.swarm.Version {
+			s.swarm = c
+		}
+	}
+	return heard, err
+}
+
+// submit has a change signed, and waits until a tracker has it.
+func (s *submitter) submit(ctx context.Context, submission publish.Submission) error {
+	version, err := hosting.Submit(ctx, s.invite, s.swarm.DialableSeeds(), submission)
+	ctx, cancel := context.WithTimeoutCause(ctx, time.Minute, errors.New("the change is signed, but no tracker has heard of it yet; run the command again later"))
+	defer cancel()
+	for err == nil && s.swarm.Version < version {
+		if !ctxtime.Sleep(ctx, time.Second/2) {
+			return context.Cause(ctx)
+		}
+		_, err = s.askTrackers(ctx)
+	}
+	return err
+}
+
+// publish stages a model, and releases it once this machine's donor serves it.
+func (s *submitter) publish(ctx context.Context, p *publisher, path string) error {
+	switch {
+	case httprange.IsRemote(path):
+		return errors.New("only the operator can publish from a web address; download the model, and publish its file")
+	case s.env.node.engine.projector != "":
+		return errors.New("only the operator can publish a model with a projector")
+	case !node.InUse(s.env.dir.Node(wire.Donor)):
+		return errors.New("your machine is the first source of what you publish, so start `kestrel donate` here first")
+	case p.name != "" && !s.swarm.MayPublish(s.invite.Ticket.Key(), p.name):
+		return fmt.Errorf("this invite may not publish %q; the operator has allowed it %q", p.name, s.swarm.Publishers[s.invite.Ticket.Key()])
+	}
+	staging, err := s.prepare(ctx, p, path)
+	if err == nil {
+		err = s.submit(ctx, staging)
+	}
+	if err != nil {
+		return err
+	}
+	m := staging.Entry
+	err = withChatter(ctx, s.env, func(c control.Chatter) error {
+		defer progress.NewLine(s.env.stderr).Work(ctx, "importing", c.Progress)()
+		_, err := c.Import(ctx, fmt.Sprintf("%s@%.12s", m.Name, m.Manifest), path)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%s is staged, but this machine cannot serve it yet; run the command again: %w", m.Name, err)
+	}
+	done := "Staged"
+	if !p.staged {
+		done = "Published"
+		if err := s.submit(ctx, publish.Submission{Action: publish.Release, Entry: m}); err != nil {
+			return err
+		}
+	}
+	return s.env.report(m, func(w io.Writer) {
+		fmt.Fprintf(w, "%s %s: %s in %d slices. Leave the file in place, and `kestrel donate` running, until `kestrel status` shows enough copies.\n",
+			done, m.Name, units.Bytes(m.Bytes), m.Slices)
+	})
+}
+
+// prepare checks, hashes and profiles a model as the operator would, in a swarm that is made for that and deleted again.
+func (s *submitter) prepare(ctx context.Context, p *publisher, path string) (staging publish.Submission, _ error) {
+	dir, err := os.MkdirTemp("", "kestrel-publish-")
+	if err != nil {
+		return staging, err
+	}
+	defer os.RemoveAll(dir)
+	folder, err := publish.Init(dir, nil, nil)
+	if err != nil {
+		return staging, err
+	}
+	if _, err := p.publish(ctx, folder, path); err != nil {
+		return staging, err
+	}
+	made, err := folder.Snapshot()
+	if err != nil {
+		return staging, err
+	}
+	source := made.Sources[0]
+	return publish.Submission{Action: publish.Stage, Entry: made.Catalog.All()[0], Manifest: source.Manifest.Raw(), Profile: source.Profile}, nil
+}
+
+// submitChange has the operator's machine release, withdraw or unstage a model, and returns the version that was staged.
+func submitChange(ctx context.Context, env *environment, action publish.Action, name string) (catalog.Model, error) {
+	s, err := newSubmitter(ctx, env)
+	if err != nil {
+		return catalog.Model{}, err
+	}
+	m, staged := s.swarm.StagedNamed(name)
+	if !staged && action == publish.Release {
+		return m, fmt.Errorf("no model named %q is staged; stage one with `kestrel publish FILE --staged`", name)
+	}
+	m.Name = name
+	return m, s.submit(ctx, publish.Submission{Action: action, Entry: m})
+}

@@ -1,0 +1,91 @@
+package publish
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// staging returns what a publisher sends to stage a model.
+func staging(tb testing.TB, name string, seed uint64) Submission {
+	m := must(newFolder(tb).Slice(tb.Context(), tiny(seed).Write(tb), Options{Name: name}))
+	return Submission{Action: Stage, Entry: catalog.Entry(m), Manifest: m.Raw()}
+}
+
+func TestAPublisherChangesOnlyItsOwnNames(t *testing.T) {
+	f := newPublicFolder(t)
+	publishTiny(t, f, "m", 1)
+	ticket := must(AllowPublisher(f, "alice", []string{"a-*", "b"})).Ticket.Key()
+	renamed, garbled, linked := staging(t, "m", 2), staging(t, "b", 2), staging(t, "a-1", 2)
+	renamed.Entry.Name = "b"
+	garbled.Entry.Facts.Architecture = "\x1b[2J"
+	for what, s := range map[string]Submission{
+		"another's name": staging(t, "m", 2), "a longer name": staging(t, "bb", 2), "another's manifest": renamed, "unsafe facts": garbled,
+		"another's withdrawal": {Action: Withdraw, Entry: catalog.Model{Name: "m"}},
+	} {
+		if Submit(f, ticket, s) == nil {
+			t.Errorf("%s was signed", what)
+		}
+	}
+	linked.Entry.URL = "https://example.org/m.gguf"
+	linked.Entry.Bytes = 1
+	check(t, Submit(f, ticket, linked), Submit(f, ticket, linked), Submit(f, ticket, Submission{Action: Release, Entry: linked.Entry}))
+	snapshot := must(f.Snapshot())
+	if m, _ := snapshot.Catalog.Named("a-1"); m.URL != "" || m.Bytes == 1 || m.Publisher != ticket.String() || len(snapshot.Sources[1].Paths) > 0 {
+		t.Errorf("the entry is %+v", m)
+	}
+	for _, pattern := range []string{"", "a*b", "a b", "**"} {
+		if _, err := AllowPublisher(f, "bob", []string{pattern}); err == nil {
+			t.Errorf("the pattern %q was taken", pattern)
+		}
+	}
+}
+
+func TestAPublisherIsEndedByARevocationATheftAndEitherSideOfAJoin(t *testing.T) {
+	for name, end := range map[string]func(f *Folder) error{
+		"revoked": func(f *Folder) error { return f.Revoke("alice") },
+		"stolen folder": func(f *Folder) error {
+			return f.ReplaceNodesAndInvites(NodeKeys{Tracker: wire.PeerID{1}}, NodeKeys{wire.PeerID{2}, wire.PeerID{3}})
+		},
+		"taken back on the other side": func(f *Folder) error {
+			swarm := backUp(t, f)
+			must(AllowPublisher(swarm, "alice", nil))
+			must(AllowPublisher(f, "alice", []string{"a", "b"}))
+			_, err := hearing(f, swarm).CatchUp(Both, false)
+			return err
+		},
+		"taken back on this side": func(f *Folder) error {
+			swarm := backUp(t, f)
+			must(AllowPublisher(f, "alice", nil))
+			must(AllowPublisher(swarm, "alice", []string{"a", "b"}))
+			_, err := hearing(f, swarm).CatchUp(Both, false)
+			return err
+		},
+	} {
+		f := newPublicFolder(t)
+		ticket := must(AllowPublisher(f, "alice", []string{"a"})).Ticket.Key()
+		check(t, end(f))
+		if err := Submit(f, ticket, staging(t, "a", 1)); err == nil || !strings.Contains(err.Error(), "may not publish") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func FuzzSubmit(f *testing.F) {
+	f.Add(must(json.Marshal(staging(f, "a", 1))))
+	f.Add([]byte(`{"action":"withdraw","entry":{"name":"a"}}`))
+	folder := newFolder(f)
+	ticket := must(AllowPublisher(folder, "alice", []string{"a"})).Ticket.Key()
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var s Submission
+		if json.Unmarshal(text, &s) == nil && Submit(folder, ticket, s) == nil {
+			if c := must(folder.Catalog()); slices.ContainsFunc(c.All(), func(m catalog.Model) bool { return m.Name != "a" || m.Publisher == "" }) {
+				t.Errorf("the catalogue lists %v", c.All())
+			}
+		}
+	})
+}
