@@ -1,6 +1,6 @@
 // Package querypace keeps the answers to peers' queries to a small share of a link that a seed needs for weights.
 //
-// An answer is never shortened or held back, since peers take a slow tracker for a dead one. It says instead how long the asker must
+// An answer is never held back, since peers take a slow tracker for a dead one. It says instead how long the asker must
 // pause before it asks the same kind of question again. As in RTCP, the pauses grow with the crowd, so the total does not.
 package querypace
 
@@ -18,8 +18,9 @@ const (
 	busyShare = 0.01
 	// idleShare is the share that answers get of the uplink that the seed leaves unused.
 	idleShare = 0.5
-	// burst is how many seconds' worth of their rate the answers may save up, so that a few chats never have to pause.
-	burst = 40 * time.Second
+	// The answers may save up burstTime's worth of their rate, and at least burstBytes, so that a few chats never have to pause.
+	burstTime  = 10 * time.Second
+	burstBytes = 64 << 10
 	// activeFor is how long a network keeps its equal share after its pause has ended.
 	activeFor = 10 * time.Second
 	// packetBytes is about what the headers of an answer's packet add to it.
@@ -44,8 +45,14 @@ func (p *Pacer) SetUplink(bytesPerS int64, load float64) {
 	p.bytesPerS = float64(bytesPerS) * (busyShare + idleShare*(1-load))
 }
 
-// Sources sets the pause in an answer that is about to be sent to a network, and returns the answer.
+// Sources sets the pause in an answer that is about to be sent to a network, and returns the answer. While the answers are over
+// their share, it cuts a list of neighbours to the length of a slice's list of sources, which it never shortens.
 func (p *Pacer) Sources(answer *wire.Sources, to netip.Prefix, now time.Time) *wire.Sources {
+	if p.bytesPerS > 0 && p.paidAt.After(now) {
+		for i, list := range answer.Lists {
+			answer.Lists[i] = list[:min(len(list), wire.MaxSources)]
+		}
+	}
 	answer.PauseMs = p.charge(answer, to, now)
 	return answer
 }
@@ -64,8 +71,9 @@ func (p *Pacer) charge(answer wire.Message, to netip.Prefix, now time.Time) (pau
 	}
 	p.forgetIdleNetworks(now)
 	p.encoded = wire.Append(p.encoded[:0], answer)
-	takes := time.Duration(min(float64(len(p.encoded)+packetBytes)/p.bytesPerS, wire.MaxPause.Seconds()) * float64(time.Second))
+	takes := p.timeFor(len(p.encoded) + packetBytes)
 
+	burst := max(burstTime, p.timeFor(burstBytes))
 	debt := min(max(p.paidAt.Sub(now), -burst)+takes, wire.MaxPause)
 	p.paidAt = now.Add(debt)
 
@@ -77,6 +85,10 @@ func (p *Pacer) charge(answer wire.Message, to netip.Prefix, now time.Time) (pau
 	pause := min(max(ownPaidAt.Sub(now), 0)+takes*time.Duration(networks), max(debt, 0))
 	p.paidAtByNetwork[to] = now.Add(pause)
 	return int(pause.Milliseconds())
+}
+
+func (p *Pacer) timeFor(bytes int) time.Duration {
+	return time.Duration(min(float64(bytes)/p.bytesPerS, wire.MaxPause.Seconds()) * float64(time.Second))
 }
 
 func (p *Pacer) forgetIdleNetworks(now time.Time) {

@@ -97,3 +97,19 @@ func TestNobodyPausesWhileTheLinkHasRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestListsOfNeighboursAreShortOnlyWhileAnswersAreOverTheirShare(t *testing.T) {
+	var p querypace.Pacer
+	p.SetUplink(uplink, 1)
+	listed := func(at time.Duration) int {
+		neighbours := &wire.Sources{Lists: [][]wire.Source{make([]wire.Source, wire.MaxNeighbours)}}
+		return len(p.Sources(neighbours, network(1), time.Unix(1e9, 0).Add(at)).Lists[0])
+	}
+	first := listed(0)
+	for range 50 {
+		listed(0)
+	}
+	if crowded, later := listed(0), listed(time.Hour); first != wire.MaxNeighbours || crowded != wire.MaxSources || later != first {
+		t.Errorf("the lists have %d, %d and %d peers", first, crowded, later)
+	}
+}
