@@ -88,11 +88,16 @@ func (c *framedConn) Write(b []byte) (written int, err error) {
 func writeFrame(w io.Writer, header int, body []byte) error {
 	var frame []byte
 	// A peer that stalls a short write must not hold a whole scratch.
-	if len(body) > tlsRecordBytes {
+	switch {
+	case len(body) > tlsRecordBytes:
 		buf := scratchPool.Get().(*scratch)
 		defer scratchPool.Put(buf)
 		frame = buf[:0]
-	} else {
+	case len(body) > quicPacketBytes:
+		buf := burstPool.Get().(*burstScratch)
+		defer burstPool.Put(buf)
+		frame = buf[:0]
+	default:
 		frame = make([]byte, 0, frameHeaderBytes+len(body))
 	}
 	_, err := w.Write(append(binary.BigEndian.AppendUint16(frame, uint16(header)), body...))

@@ -21,6 +21,11 @@ type scratch [gatherBytes + 1<<10]byte
 // scratchPool lends memory for the time of one write, so that an idle connection holds none.
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 
+// A burstScratch has room for a frame of one TLS record's length, as most bursts on a home link are.
+type burstScratch [frameHeaderBytes + tlsRecordBytes]byte
+
+var burstPool = sync.Pool{New: func() any { return new(burstScratch) }}
+
 // A gatheringTLS is a TLS connection that passes on several records in one write. Package tls makes a system call for each
 // record, and the kernel's work for each call is more than the encryption.
 type gatheringTLS struct {
