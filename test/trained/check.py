@@ -73,6 +73,16 @@ class TrainedModels(unittest.TestCase):
         with self.assertRaisesRegex(ollama.ResponseError, "damaged"):
             OLLAMA.generate("seer", question, images=[file[:-100]])
 
+    def test_a_tool_is_called_and_its_result_is_used(self):
+        place = {"type": "object", "properties": {"city": {"type": "string"}}, "required": ["city"]}
+        tools = [{"type": "function", "function": {"name": "get_weather", "description": "Gives the weather in a city.", "parameters": place}}]
+        messages = [{"role": "user", "content": "What is the weather in Paris?"}]
+        for choice in "auto", "required":
+            said = OPENAI.chat.completions.create(model="granite", messages=messages, tools=tools, tool_choice=choice, temperature=0).choices[0].message
+            self.assertEqual([(call.function.name, json.loads(call.function.arguments)) for call in said.tool_calls or []], [("get_weather", {"city": "Paris"})], said)
+        messages += [said, {"role": "tool", "tool_call_id": said.tool_calls[0].id, "content": "It is 17 degrees."}]
+        self.assertIn("17", OPENAI.chat.completions.create(model="granite", messages=messages, tools=tools, temperature=0, max_tokens=20).choices[0].message.content)
+
     def test_a_schema_is_obeyed(self):
         class Capital(pydantic.BaseModel):
             city: str

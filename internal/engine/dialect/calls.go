@@ -50,8 +50,12 @@ func (p *Parser) readCalls(cutShort bool) {
 		body = body[len(opening):]
 	}
 	isPlain := d.start != inHeader && !hasToken(opening) && !hasToken(d.call.closing())
-	calls, rest := d.readRun(body, p.tools, isPlain)
-	rest, closed := cutWords(rest, d.calls.end)
+	run, end := body, d.calls.end
+	if listed, isList := cutWords(body, "["); isList && d.list.end != "" {
+		run, end = listed, d.list.end
+	}
+	calls, rest := d.readRun(run, p.tools, isPlain && d.list.end == "")
+	rest, closed := cutWords(rest, end)
 	isLast := trimLeft(rest) == ""
 	isDraft := p.section == inReasoning && (cutShort || (strings.Contains(p.pending, d.think.end) && (calls == nil || !isLast)))
 	isUnclear := calls != nil && p.mayBeQuoted(isPlain, rest, cutShort)

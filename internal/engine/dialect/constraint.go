@@ -21,7 +21,7 @@ func (t *Template) StandIns() map[int]rune {
 // withStandIns returns a copy of the dialect that has one character in place of each tag that is a token, and that a grammar
 // can demand. No family has more than eight.
 func (d dialect) withStandIns() (dialect, map[int]rune) {
-	demanded := strings.Join([]string{d.think.open, d.think.end, d.answer, d.answerEnd, d.calls.open, string(d.call), string(d.argument), d.calls.end, d.end, d.quote}, " ")
+	demanded := strings.Join([]string{d.think.open, d.think.end, d.answer, d.answerEnd, d.calls.open, d.list.open, string(d.call), string(d.argument), d.calls.end, d.end, d.quote}, " ")
 	standIns := make(map[int]rune)
 	var pairs []string
 	for _, tag := range d.tags {
@@ -63,7 +63,7 @@ func (t *Template) constraint(want demands, from section) (string, error) {
 		if err != nil {
 			return "", tool.refuse(err)
 		}
-		choices = append(choices, grammar.Sequence(grammar.Literal(d.calls.open), call, grammar.Literal(d.calls.end)))
+		choices = append(choices, grammar.Sequence(grammar.Literal(d.calls.open+d.list.open), call, grammar.Literal(d.list.end+d.calls.end)))
 	}
 	return b.Finish(grammar.Sequence(reasoning, gap, grammar.OneOf(choices...), grammar.Literal(d.end))), nil
 }

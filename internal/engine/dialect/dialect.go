@@ -38,6 +38,8 @@ type dialect struct {
 	variant pattern
 	// announcers are the tokens that may come before a call that has no tags.
 	announcers []string
+	// list has what encloses such calls, if the family writes them as one list in JSON.
+	list pair
 	// isString is the text in an argument's $TYPE slot when its value is a string, and isOther is
 	// the text for any other value.
 	isString, isOther string
@@ -187,6 +189,10 @@ func dialects() []dialect {
 			signature: "<|header_start|>", think: think, call: `{"name": "$NAME", "parameters": $JSON}`,
 			announcers: []string{"<|python_start|>", "<|python_end|>"},
 			sampling:   sampling(0.6, 0.9, 0),
+		},
+		{ // This is Granite 3, whose templates never show a call. Its smallest model often spells the tag without its bars.
+			signature: "<|tool_call|>", versionSignature: "<|end_of_text|>", think: think, call: `{"name": "$NAME", "arguments": $JSON}`,
+			announcers: []string{"<|tool_call|>", "<tool_call>"}, list: pair{"<|tool_call|>[", "]"}, ownCalls: true,
 		},
 		{ // This entry is the markup for reasoning and tool calls of Qwen3.
 			signature: "<tool_call>", think: think, call: hermesCall,

@@ -350,9 +350,12 @@ func (t *Template) message(m engine.Message) any {
 }
 
 func (d dialect) writeCalls(calls []engine.Call) string {
-	text := d.calls.open
+	var written []string
 	for i, call := range calls {
-		text += d.call.write(call, i)
+		written = append(written, d.call.write(call, i))
 	}
-	return text + d.calls.end
+	if d.list.open != "" {
+		return d.list.open + strings.Join(written, ", ") + d.list.end
+	}
+	return d.calls.open + strings.Join(written, "") + d.calls.end
 }

@@ -57,6 +57,7 @@ func (t *Template) learnForms(special []Token) {
 	t.learnEfforts()
 	if !t.ignoresUser {
 		t.rendersTools = t.rendersTools && !t.dropsTools()
+		t.rendersResults = t.rendersResults || (t.list.open != "" && t.shows(req, []engine.Message{user, {Role: "tool", Content: probe}}))
 		t.learnMarkup(special)
 	}
 }

@@ -75,7 +75,7 @@ func (d dialect) hasInMarkup(tag string) bool {
 // texts returns every field of the dialect that holds markup.
 func (d *dialect) texts() []*string {
 	texts := []*string{
-		&d.think.open, &d.think.end, &d.calls.open, &d.calls.end, &d.wrapper.open, &d.wrapper.end, &d.answer, &d.answerEnd, &d.end, &d.quote,
+		&d.think.open, &d.think.end, &d.calls.open, &d.calls.end, &d.list.open, &d.wrapper.open, &d.wrapper.end, &d.answer, &d.answerEnd, &d.end, &d.quote,
 		(*string)(&d.call), (*string)(&d.argument), (*string)(&d.variant),
 	}
 	for i := range d.marks {
@@ -101,7 +101,7 @@ func (d dialect) marked() dialect {
 // callsInPlainText reports whether the model has no token in the markup of a call, so that no words may stand beside one.
 func (d dialect) callsInPlainText() bool {
 	d = d.marked()
-	return !hasToken(d.calls.open + string(d.call))
+	return !hasToken(d.calls.open + d.list.open + string(d.call))
 }
 
 // replaced returns a copy of the dialect whose markup has the second text of each pair in place of the first.
