@@ -34,6 +34,8 @@ A message's text has a mark with the picture's hash, where the picture is to be 
 Each tile becomes one negative token for each of its positions, drawn from that hash. Reuse, parking and saving then compare pictures as they do words, and a later turn encodes nothing again.
 
 A tile is a batch of its own, and is shrunk if it would not fit in one, since some models attend to all of a tile at once. The text after it is given its positions, because Qwen's models put a whole row at one.
+No such model could be had, so we gave SmolLM's weights Qwen2-VL's positions and a random projector. Its log probabilities were llama-server's to within 0.001.
+That trial also showed that a second question encoded the last tile again, which for those models is the whole picture. The token after a tile is now a batch of its own.
 
 Files are decoded in Go. `mtmd`'s decoder reads no WebP, ignores how a phone was held, and is C that would meet a stranger's file.
 

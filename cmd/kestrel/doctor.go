@@ -18,19 +18,14 @@ import (
 )
 
 func newDoctorCommand(env *environment) *cobra.Command {
+	var gpu bool
 	cmd := &cobra.Command{
 		Use:     "doctor",
 		Short:   "Check the trackers, your router, the disk and the engines",
-		Example: "  kestrel doctor\n  kestrel doctor --listen :4200",
+		Example: "  kestrel doctor\n  kestrel doctor --listen :4200\n  kestrel doctor --gpu",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			findings := doctor.Examine(cmd.Context(), doctor.Config{
-				Build: buildVersion(), Running: runningStatus(cmd.Context(), env), Hosted: hostedBuilds(cmd.Context(), env),
-				Invite:  func() (catalog.Invite, error) { return env.dir.UpdatedInvite(env.join) },
-				Stopped: env.stopReason(env.node.limits), Listen: env.node.listen,
-				DataDir: string(env.dir), HeadroomBytes: int64(env.node.limits.Headroom), Llama: env.node.engine.llamaConfig(env.quietLog()),
-			})
-			findings = append(findings, checkWebServers(cmd.Context(), env)...)
+			findings := examine(cmd.Context(), env, gpu)
 			err := env.report(map[string]any{"findings": findings}, func(w io.Writer) {
 				for _, f := range findings {
 					fmt.Fprintf(w, "%s\t%s\t%s\n", f.Verdict, f.Subject, f.Found)
@@ -47,7 +42,21 @@ func newDoctorCommand(env *environment) *cobra.Command {
 	}
 	env.node.declareChatter(cmd)
 	env.declareJSON(cmd)
+	cmd.Flags().BoolVar(&gpu, "gpu", false, "instead, check that the GPU gives exact replies, and time it beside the CPU")
 	return cmd
+}
+
+func examine(ctx context.Context, env *environment, onlyGPU bool) []doctor.Finding {
+	if onlyGPU {
+		return doctor.ExamineGPU(ctx, env.node.engine.llamaConfig(env.quietLog()))
+	}
+	findings := doctor.Examine(ctx, doctor.Config{
+		Build: buildVersion(), Running: runningStatus(ctx, env), Hosted: hostedBuilds(ctx, env),
+		Invite:  func() (catalog.Invite, error) { return env.dir.UpdatedInvite(env.join) },
+		Stopped: env.stopReason(env.node.limits), Listen: env.node.listen,
+		DataDir: string(env.dir), HeadroomBytes: int64(env.node.limits.Headroom), Llama: env.node.engine.llamaConfig(env.quietLog()),
+	})
+	return append(findings, checkWebServers(ctx, env)...)
 }
 
 // checkWebServers tests the web servers at which this data folder's swarm has published models, if it runs one.

@@ -4,6 +4,7 @@
 //	disk     how fast the disk gives experts, which limits any engine
 //	reply    tokens a second, with a model that is larger than the RAM
 //	history  how often a fresh history of 21 messages reads that model
+//	turns    a reply, the next turn and a short request, with the model in RAM
 //	wait     how long a short request takes beside a long reply
 //	reuse    how much of a prompt is reused after an edit, or a restart
 package main

@@ -57,7 +57,7 @@ func (b *bench) run(names []string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if len(names) == 0 {
-		names = []string{"disk", "reply", "history", "wait", "reuse"}
+		names = []string{"disk", "reply", "history", "turns", "wait", "reuse"}
 	}
 	if err := b.prepare(ctx); err != nil {
 		return err
@@ -73,6 +73,8 @@ func (b *bench) run(names []string) error {
 			err = b.compare(ctx, b.contenders(b.stockThreads, b.readAheadsKB), ramBytes, reply)
 		case "history":
 			err = b.compare(ctx, b.contenders(b.stockThreads[:1], b.readAheadsKB[:1]), ramBytes, history)
+		case "turns":
+			err = b.compare(ctx, b.withFlags("", ""), 0, turns)
 		case "wait":
 			err = b.compare(ctx, b.withFlags("", "--parallel 4 --kv-unified"), 0, wait)
 		case "reuse":

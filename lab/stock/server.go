@@ -152,12 +152,29 @@ func startServing(ctx context.Context, cmd *exec.Cmd, url string) (stop func(), 
 
 // readBytes returns how much the server's processes have read from the disk.
 func (s *server) readBytes() (total float64) {
-	pids, _ := os.ReadFile(filepath.Join(s.group, "cgroup.procs"))
-	for word := range strings.FieldsSeq(string(pids)) {
-		pid, _ := strconv.ParseInt(word, 10, 32)
-		if counters, err := (&process.Process{Pid: int32(pid)}).IOCounters(); err == nil {
+	for _, p := range s.processes() {
+		if counters, err := p.IOCounters(); err == nil {
 			total += float64(counters.DiskReadBytes)
 		}
 	}
 	return total
+}
+
+// cpuSeconds returns how long the server's processes have computed.
+func (s *server) cpuSeconds() (total float64) {
+	for _, p := range s.processes() {
+		if times, err := p.Times(); err == nil {
+			total += times.User + times.System
+		}
+	}
+	return total
+}
+
+func (s *server) processes() (all []*process.Process) {
+	pids, _ := os.ReadFile(filepath.Join(s.group, "cgroup.procs"))
+	for word := range strings.FieldsSeq(string(pids)) {
+		pid, _ := strconv.ParseInt(word, 10, 32)
+		all = append(all, &process.Process{Pid: int32(pid)})
+	}
+	return all
 }

@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 )
 
 // maxReplyTime cuts off a reply of a server that is thrashing.
@@ -162,4 +164,41 @@ func (s *server) slotAction(ctx context.Context, action string) error {
 		return err
 	}
 	return body.Close()
+}
+
+// turns times what a conversation is made of, with the model in RAM and pauses for its user.
+func turns(ctx context.Context, s *server) (string, error) {
+	const pause = 4 * time.Second
+	timed := func(req request) (r result, seconds float64, err error) {
+		began := time.Now()
+		r, err = s.chat(ctx, req, func() {})
+		return r, time.Since(began).Seconds(), err
+	}
+	var rates, next, short []float64
+	var idleCPU float64
+	for n := range uint64(4) {
+		req := varied(s.seed+n, 256)
+		r, seconds, err := timed(req)
+		ctxtime.Sleep(ctx, pause)
+		req.Messages = append(req.Messages, message{"assistant", r.text}, message{"user", "And?"})
+		req.MaxTokens = 1
+		_, nextSeconds, nextErr := timed(req)
+		ctxtime.Sleep(ctx, pause/2)
+		req = varied(s.seed+10+n, 4)
+		req.Messages[0].Content = letters(rand.New(rand.NewPCG(s.seed, n)), 4)
+		_, shortSeconds, shortErr := timed(req)
+		before := s.cpuSeconds()
+		ctxtime.Sleep(ctx, pause/2)
+		if err := errors.Join(err, nextErr, shortErr); err != nil {
+			return "", err
+		}
+		idleCPU = s.cpuSeconds() - before
+		// The first round loads the experts.
+		if n > 0 {
+			rates = append(rates, 256/seconds)
+			next = append(next, nextSeconds)
+			short = append(short, shortSeconds)
+		}
+	}
+	return fmt.Sprintf("replies at %.1f tokens/s; the next turns take %.2f s, and short requests %.2f s, and then %.2f s of CPU", rates, next, short, idleCPU), nil
 }

@@ -23,3 +23,9 @@ func (e *Engine) PlanFor(ramBytes int64) { e.load.RAMBytes = ramBytes }
 
 // StallAfter makes the child process end itself after that many heartbeats with no progress.
 func (e *Engine) StallAfter(heartbeats int64) { e.load.StallHeartbeats = heartbeats }
+
+// WantSpareOnGPU makes the engine take the GPU for full, unless it has that many bytes to spare.
+func (e *Engine) WantSpareOnGPU(bytes int64) { e.load.GPUSpareBytes = engine.Given(bytes) }
+
+// AwaitIdle waits until the work that follows a turn is over.
+func (e *Engine) AwaitIdle() { e.afterTurn.Load().Wait() }

@@ -2,6 +2,7 @@ package llama
 
 import (
 	"context"
+	"io/fs"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -20,10 +21,15 @@ type feeder struct {
 	// onAcquire is one request's callback, which is told of the slices that the engine
 	// acquires. It may be nil.
 	onAcquire func(slices []int)
+	// onlyLocal means that the command is not worth a download, so it fails if a slice is not on the disk.
+	onlyLocal bool
 }
 
 // acquire tells the request's OnAcquire of some slices, and then waits until they are on the disk.
 func (f *feeder) acquire(ctx context.Context, slices []int) (release func(), err error) {
+	if f.onlyLocal && !f.weights.Ready(slices) {
+		return nil, fs.ErrNotExist
+	}
 	if f.onAcquire != nil {
 		f.onAcquire(slices)
 	}

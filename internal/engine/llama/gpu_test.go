@@ -259,3 +259,75 @@ func TestPicturesGiveTheWholeFilesLogitsOnAGPU(t *testing.T) {
 	req.MaxTokens = 2
 	expect(t, paged, req, chat(t, whole, req))
 }
+
+func TestAGPUPassesTheDoctorsCheck(t *testing.T) {
+	cfg, _, _ := onAGPU(t)
+	if err := llama.CheckGuard(t.Context(), cfg); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOtherModelsMakeRoomOnAGPU(t *testing.T) {
+	cfg, _, _ := onAGPU(t)
+	w := openWeights(t, llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 1, Experts: 2}.Write(t))
+	// With no room even after two others have gone, it loads all the same.
+	for spareBytes, want := range map[int64]int{-1 << 50: 0, 1 << 50: 3} {
+		e := w.engine(t, cfg)
+		asked := 0
+		e.ShareGPU(func() bool { asked++; return asked <= 2 })
+		e.WantSpareOnGPU(spareBytes)
+		if err := e.Load(t.Context()); err != nil || asked != want || !e.OnGPU() {
+			t.Errorf("wanting %d bytes to spare, it asked for room %d times, and then gave %v", spareBytes, asked, err)
+		}
+	}
+}
+
+func TestAShortRequestPassesALongOneOnAGPU(t *testing.T) {
+	cfg, device, _ := onAGPU(t)
+	archs := []string{llamatest.Qwen3MoE, llamatest.GPTOSS, llamatest.Qwen3Next}
+	if strings.Contains(device, "llvmpipe") {
+		archs = archs[:1]
+	}
+	cfg.ContextTokens = 1 << 16
+	for _, arch := range archs {
+		path := llamatest.Model{Arch: arch, Layers: 2, Experts: 4}.Write(t)
+		whole := closing(t, llama.NewFile(cfg, path))
+		e := openWeights(t, path).engine(t, cfg)
+		short := engine.Request{Prompt: "a", MaxTokens: 3}
+		want := chat(t, whole, short)
+
+		// The long reply goes on until the short one has been answered, and for a few tokens more.
+		ctx, stop := context.WithCancel(t.Context())
+		answered := make(chan outcome, 1)
+		long := anyCharacters(0)
+		long.Alternatives = engine.Given(0)
+		var odds []float64
+		sinceAnswer := 0
+		_, err := e.Chat(ctx, long, func(p engine.Piece) error {
+			if p.Odds == nil {
+				return nil
+			}
+			if odds = append(odds, p.Odds.LogProb); len(odds) == 1 {
+				go func() { got, _ := try(t.Context(), e, short); answered <- got }()
+			}
+			if sinceAnswer += len(answered); sinceAnswer == 5 {
+				stop()
+			}
+			return nil
+		})
+		stop()
+		if got := <-answered; got != want || !errors.Is(err, context.Canceled) {
+			t.Fatalf("%s: the short request got %v, want %v; the long one ended with %v", arch, got, want, err)
+		}
+		long.MaxTokens = len(odds)
+		must(whole.Chat(t.Context(), long, func(p engine.Piece) error {
+			if p.Odds != nil {
+				if p.Odds.LogProb != odds[0] {
+					return fmt.Errorf("%s: the long reply differs from the whole file's, %d tokens before its end", arch, len(odds))
+				}
+				odds = odds[1:]
+			}
+			return nil
+		}))
+	}
+}

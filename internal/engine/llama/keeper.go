@@ -98,6 +98,16 @@ func (k *keeper) lastCheck(slice int) check {
 	return k.checks[slice]
 }
 
+// rereadDense does what it can of a turn's reading while that computes, so that its end need not wait. It leaves any damage to finishTurn.
+func (k *keeper) rereadDense() {
+	dense := k.layout.DenseSlices()
+	k.sortByLastCheck(dense)
+	for budgetBytes := rereadBytesPerTurn; len(dense) > 0 && budgetBytes > 0; dense = dense[1:] {
+		k.verify(dense[0])
+		budgetBytes -= k.layout.SliceBytes(dense[0])
+	}
+}
+
 // finishTurn makes sure that the disk has intact copies of the dense slices and of the slices that
 // a turn used. Verifying them all could take minutes, so it verifies those that look changed, and
 // up to rereadBytesPerTurn of the others. It returns the slices that it has not verified or could not
@@ -117,6 +127,11 @@ func (k *keeper) finishTurn(ctx context.Context, began time.Time, used []int, re
 
 	now, unchanged := k.due(began)
 	budgetBytes := rereadBytesPerTurn
+	for _, slice := range k.layout.DenseSlices() {
+		if k.lastCheck(slice).at.After(began) {
+			budgetBytes -= k.layout.SliceBytes(slice)
+		}
+	}
 	for len(unchanged) > 0 && budgetBytes > 0 {
 		now = append(now, unchanged[0])
 		budgetBytes -= k.layout.SliceBytes(unchanged[0])

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -70,6 +71,8 @@ type Engine struct {
 	feeder feeder
 	// projector is nil if the model cannot see.
 	projector Projector
+	// unloadOne is the argument of ShareGPU.
+	unloadOne func() bool
 	// architecture is the model's architecture, as its manifest states it.
 	architecture string
 	// isSelfTest means that the engine is part of the test of its build of llama.cpp.
@@ -88,8 +91,13 @@ type Engine struct {
 
 	// keeping lets one turn at a time use the keeper. No turn holds it during a download.
 	keeping sync.Mutex
-	// stopScrub cancels the goroutine that verifies slices' files between turns, and waits for it.
-	stopScrub atomic.Pointer[func()]
+	// afterTurn is the work that goes on between turns, or is nil.
+	afterTurn atomic.Pointer[background]
+}
+
+type background struct {
+	sync.WaitGroup
+	cancel context.CancelFunc
 }
 
 // New returns an engine that asks weights for each expert of m when the model's
@@ -206,10 +214,17 @@ func (e *Engine) chat(ctx context.Context, req engine.Request, emit func(engine.
 			return false, err
 		}
 		began := time.Now()
+		var reading sync.WaitGroup
+		if f.keeper != nil && e.afterTurn.Load() != nil { // A first turn has only just read the dense weights.
+			reading.Go(f.keeper.rereadDense)
+		}
+		reply := engine.Message{Role: "assistant"}
 		done, err = child.do(ctx, ipc.Command{Chat: &req, LocalLayers: f.localLayers()}, f, func(piece engine.Piece) error {
 			emitted = true
+			reply.Append(piece)
 			return emit(piece)
 		})
+		reading.Wait()
 		if err != nil {
 			return emitted, err
 		}
@@ -218,7 +233,7 @@ func (e *Engine) chat(ctx context.Context, req engine.Request, emit func(engine.
 		if err := done.NotSaved.Err(); err != nil {
 			e.cfg.Log.Warn("a conversation's context could not be saved, so after a restart it will be evaluated again", "err", err)
 		}
-		if err := e.keep(ctx, child, began, done.Used); err != nil {
+		if err := e.keep(ctx, child, began, done.Used, nextTurn(req, reply)); err != nil {
 			done.Result.NotKept = err.Error()
 		}
 		return emitted, nil
@@ -243,8 +258,18 @@ func (e *Engine) Tokenize(ctx context.Context, req engine.Request) ([]int32, err
 	return done.Tokens, err
 }
 
-// keep has the keeper finish a turn, and then go on with it in the background until the next turn begins or ends.
-func (e *Engine) keep(ctx context.Context, child *process, began time.Time, used []int) error {
+// nextTurn returns a request that begins as the conversation's next one is likely to. It returns nil if that will come at once, or never.
+func nextTurn(req engine.Request, reply engine.Message) *engine.Request {
+	if len(req.Messages) == 0 || len(reply.Calls) > 0 || req.Schema != nil {
+		return nil
+	}
+	req.Messages = append(slices.Clip(req.Messages), reply, engine.Message{Role: "user", Content: "?"})
+	return &req
+}
+
+// keep has the keeper finish a turn. Until the next turn begins or ends, the child then prepares for next, unless that is nil, and the
+// keeper goes on.
+func (e *Engine) keep(ctx context.Context, child *process, began time.Time, used []int, next *engine.Request) error {
 	keeper := e.feeder.keeper
 	if keeper == nil {
 		return nil
@@ -257,13 +282,18 @@ func (e *Engine) keep(ctx context.Context, child *process, began time.Time, used
 		return err // YieldDisk has been called meanwhile.
 	}
 
-	var scrubbing sync.WaitGroup
-	ctx, cancel := context.WithCancel(e.closed)
-	scrubbing.Go(func() { keeper.scrub(ctx, left, child.recall) })
-	e.stopScrub.Store(new(func() {
-		cancel()
-		scrubbing.Wait()
-	}))
+	work := new(background)
+	ctx, work.cancel = context.WithCancel(e.closed)
+	work.Go(func() {
+		if next != nil && child.loaded.Device == ipc.TheCPU && !child.wanted() {
+			// If this fails, the next turn only has more to evaluate.
+			f := e.feeder
+			f.onlyLocal = true
+			_, _ = child.do(ctx, ipc.Command{Chat: next, OnlyPrepare: true}, &f, nil)
+		}
+		keeper.scrub(ctx, left, child.recall)
+	})
+	e.afterTurn.Store(work)
 	return err
 }
 
@@ -299,8 +329,9 @@ func (e *Engine) Footprint() (f Footprint) {
 }
 
 func (e *Engine) endScrub() {
-	if stop := e.stopScrub.Load(); stop != nil {
-		(*stop)()
+	if work := e.afterTurn.Load(); work != nil {
+		work.cancel()
+		work.Wait()
 	}
 }
 
@@ -383,7 +414,7 @@ func (e *Engine) runningChild(ctx context.Context, f *feeder) (child *process, s
 		return child, false, nil
 	}
 	e.stopChild()
-	child, err = e.startChild(ctx, f)
+	child, err = e.startWithRoom(ctx, f)
 	e.child.Store(child)
 	return child, true, err
 }

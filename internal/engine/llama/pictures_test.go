@@ -87,7 +87,7 @@ func TestALaterTurnDoesNotEncodeAPictureAgain(t *testing.T) {
 	picture := llamatest.Picture(1)
 	chat(t, paged, showing(ask("What?"), picture))
 	result := must(paged.Chat(t.Context(), showing(ask("What?", "Noise.", "And?"), picture), func(engine.Piece) error { return nil }))
-	if result.CachedTokens < 4*16 {
+	if result.PromptTokens-result.CachedTokens > len("What? Noise. And?")+50 {
 		t.Errorf("the next turn has %+v", result)
 	}
 }

@@ -41,28 +41,11 @@ func (e *Engine) checkBuild(ctx context.Context) error {
 // selfTest holds a conversation with a small hybrid model twice: from the whole file, and with its experts loaded on demand, its
 // prompt computed layer by layer and its first turn reused. Every logit must be the same.
 func selfTest(ctx context.Context, cfg Config) error {
-	dir, err := os.MkdirTemp("", "kestrel-llama-")
+	model, err := newTestModel(specimen.Model{Arch: specimen.Qwen3Next, Quantised: true, Experts: 4})
 	if err != nil {
 		return fmt.Errorf("it cannot be tested: %w", err)
 	}
-	defer os.RemoveAll(dir)
-	path, err := specimen.Model{Arch: specimen.Qwen3Next, Quantised: true, Experts: 4}.WriteIn(dir)
-	if err != nil {
-		return fmt.Errorf("it cannot be tested: %w", err)
-	}
-	files, err := gguf.OpenModel(path)
-	if err != nil {
-		return err
-	}
-	defer files.Close()
-	layout, err := manifest.LayOut(files, manifest.Options{})
-	if err != nil {
-		return err
-	}
-	published, err := manifest.New("self-test", manifest.EngineLlama, layout, make([]manifest.Hash, layout.Len()))
-	if err != nil {
-		return err
-	}
+	defer model.remove()
 
 	cfg = Config{ChildArgs: cfg.ChildArgs, Settings: Settings{
 		Libraries: cfg.Libraries, CPUOnly: cfg.CPUOnly, GPULayers: cfg.GPULayers, ContextTokens: 1024, MemoryBytes: 1, HashLogits: true,
@@ -81,11 +64,11 @@ func selfTest(ctx context.Context, cfg Config) error {
 		}
 		return e.Logits(), nil
 	}
-	want, err := lastLogits(NewFile(cfg, path), second)
+	want, err := lastLogits(model.whole(cfg), second)
 	if err != nil {
 		return fmt.Errorf("it cannot run a small test model: %w", err)
 	}
-	got, err := lastLogits(New(cfg, published, engine.NewRecorder(layout, files)), first, second)
+	got, err := lastLogits(model.paged(cfg), first, second)
 	if err != nil && !errors.Is(err, ipc.ErrNotNumbers) {
 		return fmt.Errorf("it cannot load experts on demand, for which it must be no older than %s, and have llama.cpp's pull request 22566 or a later fix of llama_model_init_from_user: %w", libs.Release, err)
 	}
@@ -93,4 +76,44 @@ func selfTest(ctx context.Context, cfg Config) error {
 		return errors.New("it computes other logits with experts that are loaded on demand than with a whole file")
 	}
 	return nil
+}
+
+// A testModel has random weights, and lies in a temporary folder.
+type testModel struct {
+	dir      string
+	files    gguf.Model
+	manifest *manifest.Manifest
+}
+
+func newTestModel(shape specimen.Model) (m *testModel, err error) {
+	m = new(testModel)
+	if m.dir, err = os.MkdirTemp("", "kestrel-llama-"); err != nil {
+		return nil, err
+	}
+	path, err := shape.WriteIn(m.dir)
+	if err == nil {
+		m.files, err = gguf.OpenModel(path)
+	}
+	var layout *manifest.Layout
+	if err == nil {
+		layout, err = manifest.LayOut(m.files, manifest.Options{})
+	}
+	if err == nil {
+		m.manifest, err = manifest.New("self-test", manifest.EngineLlama, layout, make([]manifest.Hash, layout.Len()))
+	}
+	if err != nil {
+		m.remove()
+	}
+	return m, err
+}
+
+func (m *testModel) whole(cfg Config) *Engine { return NewFile(cfg, m.files[0].Name()) }
+
+func (m *testModel) paged(cfg Config) *Engine {
+	return New(cfg, m.manifest, engine.NewRecorder(m.manifest.Layout, m.files))
+}
+
+func (m *testModel) remove() {
+	m.files.Close()
+	os.RemoveAll(m.dir)
 }

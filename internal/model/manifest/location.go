@@ -40,6 +40,14 @@ type Location struct {
 	// Uncached means that the slice would be out of the system's page cache before it is read again. It is then read past
 	// that cache where the system allows, which saves finding memory for a second copy.
 	Uncached bool
+
+	seals *Seals
+}
+
+// With returns the same location, but reading it uses some Seals.
+func (l Location) With(seals *Seals) Location {
+	l.seals = seals
+	return l
 }
 
 // LocateIn returns where slice i lies in a model's original files. It computes the hashes from what
@@ -98,7 +106,7 @@ func (l Location) ReadChunks(buf []byte, first, count int) error {
 		if err := ReadExtents(files, l.Extents, int64(offset), chunks); err != nil {
 			return err
 		}
-		if _, err := hashes.Verify(first, chunks); err != nil {
+		if _, err := hashes.With(l.seals).Verify(first, chunks); err != nil {
 			return err
 		}
 	}

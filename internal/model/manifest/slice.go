@@ -101,6 +101,7 @@ type ChunkHashes struct {
 	raw   []byte
 	// onOneCore means that Verify starts no goroutines.
 	onOneCore bool
+	seals     *Seals
 }
 
 // Slice returns the slice that the hashes belong to.
@@ -118,7 +119,7 @@ func (h ChunkHashes) Verify(first int, data []byte) (Run, error) {
 			return Run{}, h.mismatch(end)
 		}
 		_, length := h.slice.Span(end, 1)
-		if len(rest) < length || h.sum(rest[:length]) != Hash(h.raw[end*HashBytes:]) {
+		if len(rest) < length || !h.matches(rest[:length], Hash(h.raw[end*HashBytes:])) {
 			return Run{}, h.mismatch(end)
 		}
 		rest = rest[length:]

@@ -27,6 +27,7 @@ func (c *Chatter) savesContexts() bool { return c.cfg.Llama.SavedContextBytes > 
 // newLlama returns the engine for a real model. It saves conversations only if the owner wants that.
 func (c *Chatter) newLlama(m *manifest.Manifest, p *pager.Pager) *llama.Engine {
 	e := llama.New(c.cfg.Llama, m, p)
+	e.ShareGPU(c.models.unloadFromGPU)
 	if name := m.Traits().Projector; name != "" {
 		e.UseProjector(c.projector(name))
 	}

@@ -110,6 +110,21 @@ func (l *loadedModels) makeRoom(m *manifest.Manifest) (err error) {
 	return err
 }
 
+// unloadFromGPU unloads the idle model on the GPU that was used longest ago, and reports whether there was one.
+func (l *loadedModels) unloadFromGPU() (found bool) {
+	l.update(func() *loadedModel {
+		for _, model := range l.all {
+			if e, isReal := model.engine.(*llama.Engine); isReal && model.chats == 0 && e.OnGPU() {
+				found = true
+				model.keepAlive = 0
+				return model
+			}
+		}
+		return nil
+	})
+	return found
+}
+
 // engineBytes is about how much memory an engine takes besides its weights, in a short conversation.
 const engineBytes = 100 << 20
 

@@ -100,7 +100,7 @@ func (p *Pager) Modified(index int) (time.Time, error) {
 
 // Verify implements engine.Cache.
 func (p *Pager) Verify(index int) error {
-	return p.cfg.Store.Verify(p.cfg.Manifest.Slice(index).Hash)
+	return p.cfg.Store.VerifyAgain(p.cfg.Manifest.Slice(index).Hash, &p.seals)
 }
 
 // Restore implements engine.Cache.

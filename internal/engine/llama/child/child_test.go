@@ -244,13 +244,13 @@ func TestGate(t *testing.T) {
 	}
 }
 
-func TestOnlyALargeBatchIsCancelledAtAGate(t *testing.T) {
+func TestOnlyAPromptIsCancelledAtAGate(t *testing.T) {
 	a := testArena(t, new([][]int))
 	e := &experts{
 		layout: a.layout, arena: a, used: new(usage), cancelled: func() bool { return true },
 		lib: &library{tensorGet: func(*tensor, *byte, int64, int64) {}},
 	}
-	for tokens, want := range map[int64]error{smallBatchTokens: nil, largeBatchTokens: errCancelled} {
+	for tokens, want := range map[int64]error{1: nil, smallBatchTokens: errCancelled, largeBatchTokens: errCancelled} {
 		picks := new(tensor)
 		picks.reshape(2, tokens)
 		if _, err := e.loadPicked(routing{picks: picks}, func() {}); !errors.Is(err, want) {

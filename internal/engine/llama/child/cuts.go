@@ -2,6 +2,8 @@
 
 package child
 
+import "math"
+
 // lostShare is the inverse of the greatest share of a long prompt that must be evaluated again when only its end changes.
 const lostShare = 6
 
@@ -21,14 +23,19 @@ type cuts struct {
 }
 
 func (s *slot) cuts() cuts {
-	c := cuts{firstTokens: smallBatchTokens, maxTokens: s.batchTokens, messageTokens: 384, isControl: s.words.isControl}
+	c := cuts{firstTokens: smallBatchTokens, maxTokens: s.batchTokens, messageTokens: 128, isControl: s.words.isControl}
 	if !s.layerable() || s.kv.reloadsWindow() {
 		// Each batch reads nearly every expert again, perhaps from the disk or over the bus to a GPU.
 		c.firstTokens = c.maxTokens
+		c.messageTokens = 384
 	}
 	if s.gpu != nil {
 		// On a GPU a small batch takes nearly as long as a large one.
 		c.messageTokens = 512
+	}
+	if s.gpu != nil && s.beyondRAM {
+		// A batch of any size then takes as long as reading the experts does.
+		c.messageTokens = math.MaxInt
 	}
 	return c
 }
@@ -47,6 +54,9 @@ func (c cuts) split(prompt []token) (batches [][]token) {
 		endsBatch := early || full || end == len(prompt) || prompt[end].isTile()
 		if t.isTile() {
 			endsBatch = t.endsTile()
+		} else if i > 0 && prompt[i-1].isTile() {
+			// A context cannot be taken back to the end of a tile, but it can to here.
+			endsBatch = true
 		}
 		if endsBatch {
 			batches = append(batches, prompt[batchStart:end])

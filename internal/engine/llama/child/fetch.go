@@ -150,7 +150,7 @@ func (p *parent) ask(wanted []int) {
 	for n, location := range located {
 		// The pages of a lookup table are kept nowhere but in the page cache.
 		location.Uncached = p.ahead != nil && !p.model.experts.layout.IsPage(wanted[n])
-		p.held[wanted[n]] = location
+		p.held[wanted[n]] = location.With(&p.seals)
 	}
 	if p.locations != nil {
 		maps.Copy(p.locations, p.held)

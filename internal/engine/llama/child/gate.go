@@ -178,9 +178,8 @@ func (e *experts) loadPicked(r routing, beforeFetch func()) (wanted []int, err e
 
 // awaitPicked does all that loadPicked does before it reads the experts. A draft must not read them.
 func (e *experts) awaitPicked(r routing, beforeFetch func()) (wanted []int, isDraft bool, err error) {
-	// Stop a cancelled chat in the middle of a pass only during a large batch, which can take minutes.
-	// Stopping in the middle of a pass discards the cached conversation.
-	if r.picks.dims[1] > smallBatchTokens && e.cancelled() {
+	// Stop a cancelled chat in the middle of a pass only during a prompt. In a reply, that would discard the cached conversation.
+	if r.picks.dims[1] > 1 && e.cancelled() {
 		return nil, false, errCancelled
 	}
 	wanted, err = e.picked(r.layer, r.picks)

@@ -23,8 +23,8 @@ type evaluatedBatch struct {
 	checkpoint []byte
 }
 
-// read evaluates a prompt, and returns how many of its tokens were cached from an earlier prompt.
-func (s *slot) read(batches [][]token, pictures *viewer) (cached int, err error) {
+// read evaluates the first batches of a prompt, up to a count, and returns how many of its tokens were cached from an earlier prompt.
+func (s *slot) read(batches [][]token, count int, pictures *viewer) (cached int, err error) {
 	s.kv.switchTo(batches)
 	s.kv.rewind(sharedBatches(s.kv.history, batches))
 	cached = tokensIn(s.kv.history)
@@ -33,12 +33,15 @@ func (s *slot) read(batches [][]token, pictures *viewer) (cached int, err error)
 	}
 	// computed counts the batches that the context really holds. The history also has those that wait to be computed.
 	computed := len(s.kv.history)
-	for err == nil && computed < len(batches) {
+	for err == nil && computed < count {
 		n := len(s.kv.history)
-		err = s.readBatch(batches[n], n == len(batches)-1 || batches[n+1][0].isTile(), pictures)
+		err = s.readBatch(batches[n], n == count-1 || batches[n+1][0].isTile(), pictures)
 		if err == nil && !s.layering.active() {
 			computed = n + 1
-			s.yield()
+			// The last batch's logits would not outlast another chat's use of the context.
+			if computed < count {
+				err = s.letOthersGo()
+			}
 		}
 	}
 	if s.layering.active() {
@@ -48,8 +51,8 @@ func (s *slot) read(batches [][]token, pictures *viewer) (cached int, err error)
 	case errors.Is(err, errNotLayerable):
 		s.layering.unsafe = true
 		s.kv.rewind(computed)
-		return s.read(batches, pictures)
-	case errors.Is(err, errCancelled):
+		return s.read(batches, count, pictures)
+	case errors.Is(err, errCancelled), errors.Is(err, errNoSlices):
 		s.kv.rewind(computed)
 	case err != nil:
 		s.kv.forget()

@@ -34,6 +34,7 @@ type parent struct {
 	// locations remembers where on disk each slice was last supplied. It is nil unless the whole
 	// model fits on the disk, because otherwise slices can be evicted.
 	locations map[int]manifest.Location
+	seals     manifest.Seals
 	// ahead is nil unless the model is larger than the RAM.
 	ahead *readAhead
 	// sharesPasses means that other commands may compute while one is in the midst of a pass. A GPU's gate can serve only one
@@ -82,6 +83,8 @@ func (p *parent) serve(c *command, cmd ipc.Command) {
 		done.Recalled, err = p.model.recall(cmd.Recall.Value)
 	case cmd.Projector != nil:
 		err = p.model.receiveProjector(*cmd.Projector)
+	case cmd.OnlyPrepare:
+		err = p.model.prepareTurn(*cmd.Chat, p)
 	case cmd.OnlyTokenize:
 		done.Tokens, err = p.model.tokensOf(*cmd.Chat, p)
 	default:

@@ -123,7 +123,8 @@ func (kv *kvCache) sequenceToSave() int32 {
 }
 
 // replaceWith parks the current conversation if that is worth it, and loads another into the context.
-func (kv *kvCache) replaceWith(c parkedConversation) {
+// If that fails, it leaves the context empty.
+func (kv *kvCache) replaceWith(c parkedConversation) (ok bool) {
 	if worthParking(kv.history, 0) {
 		kv.park()
 	}
@@ -131,7 +132,8 @@ func (kv *kvCache) replaceWith(c parkedConversation) {
 	kv.freeUp(int64(len(c.state)))
 	if !kv.restore(c.state, wholeState) {
 		kv.forget()
-		return
+		return false
 	}
 	kv.history = cloneHistory(c.history)
+	return true
 }

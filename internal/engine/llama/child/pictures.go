@@ -43,7 +43,6 @@ type layout struct {
 // A viewer shows the pictures of one chat to the model.
 type viewer struct {
 	*model
-	parent *parent
 	// pictures holds the chat's pictures by their marks, and tiles says where each tile is from, by its tokens as text.
 	pictures map[string]engine.Picture
 	tiles    map[string]tile
@@ -59,8 +58,8 @@ type tile struct {
 	chunk int
 }
 
-func (m *model) newViewer(req engine.Request, p *parent) *viewer {
-	v := &viewer{model: m, parent: p, pictures: make(map[string]engine.Picture), tiles: make(map[string]tile)}
+func (m *model) newViewer(req engine.Request) *viewer {
+	v := &viewer{model: m, pictures: make(map[string]engine.Picture), tiles: make(map[string]tile)}
 	for _, message := range req.Messages {
 		for _, picture := range message.Pictures {
 			v.pictures[picture.Mark()] = picture
@@ -134,7 +133,7 @@ func (v *viewer) divide(mark string) (l layout, err error) {
 		return l, errCancelled
 	}
 	var picture *image.NRGBA
-	v.parent.stepAside(func() { picture, err = bitmap.Decode(v.pictures[mark].File) })
+	v.stepAside(func() { picture, err = bitmap.Decode(v.pictures[mark].File) })
 	if err != nil {
 		return l, engine.Refuse("an image cannot be read: %v", err)
 	}

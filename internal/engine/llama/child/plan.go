@@ -25,6 +25,8 @@ const (
 const (
 	smallBatchTokens = 512
 	largeBatchTokens = 4096
+	// sweepTokens is the batch of a GPU whose model is larger than the RAM. There each batch reads all the experts from the disk.
+	sweepTokens = 8192
 )
 
 const (
@@ -87,6 +89,8 @@ type plan struct {
 	// promptTokenBytes is the memory that a token of a batch takes, in activations and in the context.
 	promptTokenBytes int64
 	threads          int
+	// gpuBytes is how much of the GPU's memory the plan takes.
+	gpuBytes int64
 }
 
 func shapeOf(metadata gguf.Metadata, tensors []gguf.Tensor, settings ipc.Settings) shape {
@@ -128,7 +132,7 @@ func ExpectedContext(facts gguf.Facts, denseBytes, bytes, ramBytes int64, settin
 		trainedTokens: int(facts.TrainedTokens), tokenBytes: max(tokenBytes(facts.Attention, settings), 1),
 		denseBytes: denseBytes, expertBytes: []int64{bytes - denseBytes},
 	}
-	tokens := divideMemory(s, machine{cpus: 1, ramBytes: ramBytes}, settings).contextTokens
+	tokens := divideMemory(s, machine{cpus: 1, ramBytes: ramBytes}, settings, 0).contextTokens
 	if facts.Purpose != gguf.Chat {
 		return vectorsContext(tokens, int(facts.TrainedTokens), settings)
 	}
@@ -136,10 +140,16 @@ func ExpectedContext(facts gguf.Facts, denseBytes, bytes, ramBytes int64, settin
 }
 
 func newPlan(s shape, m machine, settings ipc.Settings) plan {
-	p := divideMemory(s, m, settings)
+	p := divideMemory(s, m, settings, 0)
+	if p.beyondRAM && p.gpuLayers > 0 {
+		// The CPU computes a prompt layer by layer, and so reads the experts once. A GPU that has no room for a whole sweep would read
+		// them several times, which takes longer than it saves. So it then gets no layers, unless the user has asked for some.
+		if swept := divideMemory(s, m, settings, sweepTokens); swept.gpuBytes <= m.gpuBytes*7/8 || settings.GPULayers == 0 {
+			p = swept
+		}
+	}
 	p.slotBytes = int64(p.contextTokens)*s.tokenBytes + smallBatchTokens*s.activationBytes
 	p.layerBytes = s.layerBytes()
-	p.beyondRAM = shape{expertBytes: s.expertBytes[:p.firstGPUExperts]}.allExpertBytes() > m.ramBytes
 	p.promptTokenBytes = s.activationBytes + s.tokenBytes
 	p.replyArenaBytes = p.arenaBytes
 	if m.gpuBytes == 0 && settings.MemoryBytes == 0 {
@@ -150,7 +160,8 @@ func newPlan(s shape, m machine, settings ipc.Settings) plan {
 
 func (s shape) layerBytes() int64 { return slices.Max(append([]int64{0}, s.expertBytes...)) }
 
-func divideMemory(s shape, m machine, settings ipc.Settings) plan {
+// divideMemory makes most of a plan. On a GPU, a batch has gpuBatchTokens, unless that is zero.
+func divideMemory(s shape, m machine, settings ipc.Settings, gpuBatchTokens int) plan {
 	blocks := len(s.expertBytes)
 	p := plan{layers: blocks + 1, firstGPUExperts: blocks, parkedBytes: m.ramBytes / 8}
 	p.threads = settings.ThreadsFor(s.denseBytes, m.cpus)
@@ -160,6 +171,7 @@ func divideMemory(s shape, m machine, settings ipc.Settings) plan {
 		p.contextTokens = cmp.Or(settings.ContextTokens, s.contextFor(m.ramBytes/8, ramRoom))
 		p.batchTokens = s.batchFor(p.contextTokens, ramRoom)
 		p.arenaBytes = cmp.Or(settings.MemoryBytes, ramRoom-s.denseAndContext(p.contextTokens)-s.batchBytes(p.batchTokens, p.contextTokens))
+		p.beyondRAM = s.allExpertBytes() > m.ramBytes
 		return p
 	}
 
@@ -167,7 +179,7 @@ func divideMemory(s shape, m machine, settings ipc.Settings) plan {
 	// from RAM for one block's multiplication.
 	gpuRoom := m.gpuBytes*7/8 - scratchBytes - s.layerBytes()/2
 	p.contextTokens = cmp.Or(settings.ContextTokens, s.contextFor(gpuRoom/4, gpuRoom))
-	p.batchTokens = s.batchFor(p.contextTokens, gpuRoom)
+	p.batchTokens = cmp.Or(gpuBatchTokens, s.batchFor(p.contextTokens, gpuRoom))
 	gpuRoom -= s.batchBytes(p.batchTokens, p.contextTokens)
 	base := s.denseAndContext(p.contextTokens)
 	p.gpuLayers = min(cmp.Or(settings.GPULayers, int(int64(p.layers)*max(gpuRoom, 0)/base)), p.layers)
@@ -184,6 +196,8 @@ func divideMemory(s shape, m machine, settings ipc.Settings) plan {
 		}
 		onGPU += next
 	}
+	p.gpuBytes = m.gpuBytes*7/8 - gpuRoom + onGPU
+	p.beyondRAM = shape{expertBytes: s.expertBytes[:p.firstGPUExperts]}.allExpertBytes() > m.ramBytes
 	if m.unified {
 		inRAM += onGPU + s.batchBytes(p.batchTokens, p.contextTokens)
 	}

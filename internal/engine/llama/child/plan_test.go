@@ -100,4 +100,14 @@ func TestPlan(t *testing.T) {
 	if p := newPlan(deepSeek, machine{ramBytes: 32 * gb}, ipc.Settings{}); p.batchTokens != largeBatchTokens {
 		t.Errorf("a model of twelve times the RAM: got %+v", p)
 	}
+	// A GPU must not make such a model read its experts more often.
+	for gpuGB, isUsed := range map[int64]bool{8: false, 12: true, 24: true} {
+		p := newPlan(deepSeek, machine{ramBytes: 32 * gb, gpuBytes: gpuGB * gb}, ipc.Settings{})
+		if (p.gpuLayers > 0) != isUsed || (isUsed && (p.batchTokens != sweepTokens || p.gpuBytes > gpuGB*gb*7/8)) {
+			t.Errorf("on a GPU of %d GB: got %+v", gpuGB, p)
+		}
+	}
+	if p := newPlan(deepSeek, machine{ramBytes: 32 * gb, gpuBytes: 8 * gb}, ipc.Settings{GPULayers: 5}); p.gpuLayers != 5 || p.batchTokens == sweepTokens {
+		t.Errorf("with layers that were asked for: got %+v", p)
+	}
 }

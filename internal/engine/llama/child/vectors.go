@@ -50,7 +50,7 @@ func (m *model) vectors(texts engine.Texts, p *parent) (done ipc.Done, err error
 	if err != nil {
 		return done, err
 	}
-	s, err := m.takeSlot(p)
+	s, err := m.takeSlot(p.command.Done())
 	if err != nil {
 		return done, err
 	}

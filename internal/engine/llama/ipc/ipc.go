@@ -48,6 +48,8 @@ type Command struct {
 	Cancel    bool
 	// OnlyTokenize makes a Chat end with the tokens of its prompt, and compute nothing.
 	OnlyTokenize bool
+	// OnlyPrepare makes a Chat evaluate as much of its prompt as a later one could reuse, and give no reply.
+	OnlyPrepare bool
 	// LocalLayers lists the layers whose experts are all on the local disk. It is sent with a Chat.
 	LocalLayers []int
 }
@@ -68,6 +70,8 @@ type Load struct {
 	// FitsDisk means that the disk has room for the whole model, so no slice will be evicted. The
 	// child may then read a slice again from where it last was, without asking the parent.
 	FitsDisk bool
+	// GPUSpareBytes, if it is given, makes the Load fail with ErrGPUFull unless the GPU's free memory exceeds the plan's by that much.
+	GPUSpareBytes engine.Optional[int64]
 	// SavedDir, unless it is empty, is a folder in which up to SavedBytes of conversations are kept for after a restart.
 	SavedDir   string
 	SavedBytes int64
@@ -205,6 +209,9 @@ type Done struct {
 var ErrNotNumbers = errors.New("the model's computation overflowed or gave no number, so it has no reply; " +
 	"try --cache-type-k bf16 --cache-type-v bf16, and if that fails too, tell the operator that the model's file is faulty")
 
+// ErrGPUFull means that a model was not loaded, because too little of the GPU's memory is free.
+var ErrGPUFull = errors.New("other models or programs have the GPU's memory")
+
 // Failure carries an error from the child process to its parent. It preserves the error types that
 // callers need to distinguish. The zero value means no error.
 type Failure struct {
@@ -232,6 +239,8 @@ func (f Failure) Err() error {
 		return f.TooLong
 	case f.Text == ErrNotNumbers.Error():
 		return ErrNotNumbers
+	case f.Text == ErrGPUFull.Error():
+		return ErrGPUFull
 	case f.Text != "":
 		return errors.New(f.Text)
 	}

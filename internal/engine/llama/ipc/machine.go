@@ -2,6 +2,8 @@ package ipc
 
 import (
 	"cmp"
+	"os"
+	"runtime"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -14,10 +16,22 @@ const (
 	bytesForAThread = 4 << 20
 )
 
-// ThreadsFor returns how many threads should compute a model with denseBytes of dense weights, on a
-// machine with the given number of CPUs.
+// ThreadsFor returns how many threads should compute a model with denseBytes of dense weights, on a machine with the given number of
+// CPUs. That is one for each core, but one CPU is left to the node: threads spin while they wait for each other, so all of them stall
+// whenever one shares its CPU. See journal/cheap-turns.md.
 func (s Settings) ThreadsFor(denseBytes int64, cpus int) int {
-	return cmp.Or(s.Threads, max(min(cpus/2, maxThreads, int(denseBytes/bytesForAThread)), 1))
+	useful := cpus / 2
+	if eachCPUIsACore() {
+		useful = cpus - 1
+	}
+	return cmp.Or(s.Threads, max(min(useful, maxThreads, int(denseBytes/bytesForAThread)), 1))
+}
+
+// eachCPUIsACore reports whether Linux says that no two CPUs share a core, and that all are of one kind.
+func eachCPUIsACore() bool {
+	smt, _ := os.ReadFile("/sys/devices/system/cpu/smt/active")
+	_, noSmallCores := os.Stat("/sys/devices/cpu_atom")
+	return runtime.GOARCH == "amd64" && string(smt) == "0\n" && noSmallCores != nil
 }
 
 // TheCPU is the device of a child that uses no GPU.

@@ -1,0 +1,37 @@
+package doctor
+
+import (
+	"context"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+)
+
+// ExamineGPU checks that the GPU gives exact replies, and compares its speed with the CPU's.
+func ExamineGPU(ctx context.Context, cfg llama.Config) []Finding {
+	device, err := llama.Probe(ctx, cfg)
+	switch device {
+	case "":
+		return []Finding{found("gpu", Failed, "%v", err)}
+	case ipc.TheCPU:
+		none := found("gpu", Warning, "llama.cpp would use no GPU, so there is none to test")
+		none.Advice = "A GPU needs its Vulkan driver. To try an integrated one, add --gpu-layers 99."
+		return []Finding{none}
+	}
+	if err := llama.CheckGuard(ctx, cfg); err != nil {
+		wrong := found("gpu", Failed, "%s: %v", device, err)
+		wrong.Advice = "Run `kestrel config gpu-layers 0`, which keeps models off the GPU, and please report this."
+		return []Finding{wrong}
+	}
+	findings := []Finding{found("gpu", OK, "%s gives the same replies while experts arrive as with a whole file", device)}
+	onCPU := cfg
+	onCPU.CPUOnly = true
+	for i, where := range []string{"GPU", "CPU"} {
+		speed, err := llama.MeasureSpeed(ctx, []llama.Config{cfg, onCPU}[i])
+		if err != nil {
+			return append(findings, found("speed", Failed, "on the %s: %v", where, err))
+		}
+		findings = append(findings, found("speed", OK, "on the %s, a model of four layers reads %.0f tokens a second, and writes %.0f", where, speed.Prompt, speed.Reply))
+	}
+	return findings
+}
