@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/lab/calibration"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
 const (
@@ -48,7 +49,7 @@ func (h *host) claimLinks(end time.Duration) {
 	}
 	clear(h.sending[len(sending):])
 	h.sending = sending
-	if n := h.process.node; n != nil && len(h.claims) > 1 {
+	if h.Role != scenario.Tracker && len(h.claims) > 1 {
 		h.takeTurns()
 	}
 }

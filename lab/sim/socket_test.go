@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
@@ -65,6 +66,20 @@ func TestWhatOneConnectionCannotUseGoesToTheOthers(t *testing.T) {
 	b.connect(0, 2).write("short", 4e6)  // 4 MB/s
 	b.connect(0, 3).write("long", 12e6)  // 4 MB/s, and then 8
 	b.expect(t, map[string]int{"narrow": 3020, "short": 1020, "long": 2020})
+}
+
+func TestABatchThatOvertakesGetsAllThatItCanTake(t *testing.T) {
+	b := newBench([2]float64{10, 1}, [2]float64{1, 8}, [2]float64{1, 100}, [2]float64{1, 100})
+	for to, bytes := range map[int]int{1: 8e6, 2: 6e6, 3: 6e6} {
+		s := b.connect(0, to)
+		s.written = func() {}
+		s.far.receive = func(any) { b.arrived[strconv.Itoa(to)] = s.far.owner.now() }
+		s.writeBatch(&frame{}, bytes)
+		if to == 1 {
+			s.place = -1
+		}
+	}
+	b.expect(t, map[string]int{"1": 1020, "2": 2020, "3": 2020}) // The first gets 8 MB/s, and the others 1 MB/s each meanwhile.
 }
 
 func TestACutHoldsAConnectionStill(t *testing.T) {

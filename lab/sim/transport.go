@@ -31,9 +31,10 @@ func (s *socket) allowedBytesPerS() float64 {
 // minAllowedBytesPerS is the least that a receiver allows a sender, as in package governor.
 const minAllowedBytesPerS = 0.1e6 / 8
 
-// turn is the socket's place in its uplink's queue. What the transport has already taken goes first.
+// turn is the socket's place in its uplink's queue. What the transport has already taken goes first, unless its batch overtook
+// others and is ahead of them anyway.
 func (s *socket) turn() float64 {
-	if len(s.batches) == 0 {
+	if len(s.batches) == 0 && s.place >= 0 {
 		return math.Inf(-1)
 	}
 	return s.place
@@ -43,11 +44,16 @@ func (s *socket) turn() float64 {
 func (h *host) takeTurns() {
 	slices.SortStableFunc(h.claims, func(a, b claim) int { return cmp.Compare(a.socket.turn(), b.socket.turn()) })
 	leftBytes := h.up.bytesPerS * step.Seconds()
-	takenBytes := 0.0 // by the claims so far that have the same turn as this one
+	takenBytes := 0.0      // by the claims so far that have the same turn as this one
+	mostBytes := leftBytes // that any of those may have
 	for i := range h.claims {
 		if i > 0 && h.claims[i].socket.turn() != h.claims[i-1].socket.turn() {
 			leftBytes -= takenBytes
 			takenBytes = 0
+			mostBytes = leftBytes
+			if overtaken := !math.IsInf(h.claims[i-1].socket.turn(), -1); overtaken {
+				mostBytes = equalShare(h.claims[i:], leftBytes)
+			}
 		}
 		if leftBytes < 1 {
 			for _, c := range h.claims[i:] {
@@ -57,10 +63,29 @@ func (h *host) takeTurns() {
 			return
 		}
 		c := &h.claims[i]
-		if c.want > leftBytes {
-			c.want = leftBytes
-			c.topBytesPerS = lower(c.topBytesPerS, leftBytes/step.Seconds())
+		if c.want > mostBytes {
+			c.want = mostBytes
+			c.topBytesPerS = lower(c.topBytesPerS, mostBytes/step.Seconds())
 		}
-		takenBytes += lower(c.want, c.socket.allowedBytesPerS()*step.Seconds())
+		takenBytes += c.takes()
 	}
+}
+
+// takes returns how many bytes a claim is expected to get in this step if its uplink is no limit.
+func (c *claim) takes() float64 { return lower(c.want, c.socket.allowedBytesPerS()*step.Seconds()) }
+
+// equalShare returns the most that any of the first claims may have, if those that have the same turn share some bytes.
+func equalShare(claims []claim, bytes float64) float64 {
+	var takes []float64
+	for i := 0; i < len(claims) && claims[i].socket.turn() == claims[0].socket.turn(); i++ {
+		takes = append(takes, claims[i].takes())
+	}
+	slices.Sort(takes)
+	for i, wanted := range takes[:len(takes)-1] {
+		if rest := float64(len(takes) - i); wanted*rest > bytes {
+			return bytes / rest
+		}
+		bytes -= wanted
+	}
+	return bytes
 }
