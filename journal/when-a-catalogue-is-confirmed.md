@@ -36,3 +36,9 @@ Taking the rival in place of the server's own catalogue would undo the operator'
 After a restart, replies are marked unconfirmed for 25 s, or for two minutes with fewer than two donors. In a small swarm whose tracker restarts while the seed is down, that lasts until the seed is back. Meanwhile a process waits 2 s before its first new conversation, and then at most once a minute. Repairs and `leave` wait for no confirmation. A chatter's heartbeat and its answer are each about a dozen bytes longer.
 
 A server that is rolled back while everybody who knows better stays away for two minutes still confirms its catalogue. Nothing could tell it otherwise.
+
+## A tracker that has long been unable to confirm
+
+A chat or a pull waits up to 2 s for a confirmation. With the seed away and no donors none can come, and a running node waited all the same, once a minute. That was why `make household` missed most of its bars:
+a slice took 4.8 s instead of 2.8, and a rate over 20 s was a tenth low. Now the wait ends with the tracker's next answer, if it has caught up and has already been in doubt for those 2 s.
+Ending it at any unconfirmed answer was rejected, since a tracker is also in doubt while its seed hands it a newer catalogue.

@@ -154,17 +154,30 @@ func (c *Client) redialUntil(ctx context.Context, done func() bool) bool {
 	return true
 }
 
-// giveUp reports whether a wait for the trackers should end, because its time is up or a dial of every tracker has failed. If so, it records the time.
+// giveUp reports whether a wait for the trackers should end, because its time is up, or every tracker has either failed a dial or
+// said that it cannot confirm the catalogue. If so, it records the time.
 func (c *Client) giveUp(began time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	hopeful := func(l *link) bool { return l.session != nil || l.failedDial.Before(began) }
-	mayStillConnect := c.trackers.links == nil || slices.ContainsFunc(c.trackers.links, hopeful)
-	if mayStillConnect && time.Since(began) < freshenPatience {
+	hopeful := func(l *link) bool {
+		if s := l.session; s != nil {
+			return !s.cannotConfirm() || s.currentAt.Before(began)
+		}
+		return l.failedDial.Before(began)
+	}
+	mayStillHear := c.trackers.links == nil || slices.ContainsFunc(c.trackers.links, hopeful)
+	if mayStillHear && time.Since(began) < freshenPatience {
 		return false
 	}
 	c.gaveUpAt = time.Now()
 	return true
+}
+
+// cannotConfirm reports whether the tracker has left the node's catalogue unconfirmed for as long as a chat would wait, as when its seed
+// is away. A shorter doubt may mean that a newer catalogue is on its way to it, and one that is catching up may hear of that at any moment.
+func (s *session) cannotConfirm() bool {
+	doubtsLong := !s.state.CatalogConfirmed && since(s.doubtsSince) >= freshenPatience
+	return doubtsLong && s.state.Ready && s.client.sharesCatalog(s.state)
 }
 
 // redialNow dials the disconnected trackers without waiting for their backoff, and pings the connected ones.

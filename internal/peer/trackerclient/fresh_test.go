@@ -117,3 +117,29 @@ func TestMessagesThatWaitedOutAPauseConfirmNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestATrackerThatHasLongBeenUnableToConfirmIsNotWaitedFor(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	for name, c := range map[string]struct {
+		state         wire.State
+		doubted, want time.Duration
+	}{
+		"its seed is away":         {wire.State{Ready: true}, 5 * time.Second, roundTrip},
+		"it has only just lost it": {wire.State{Ready: true}, 0, freshenPatience},
+		"it is catching up":        {wire.State{}, 5 * time.Second, freshenPatience},
+		"it has a newer catalogue": {wire.State{Ready: true, CatalogVersion: 7}, 5 * time.Second, freshenPatience},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client, sessions := withSessions(t, 1)
+			sessions[0].handle(&wire.State{Ready: true, CatalogConfirmed: true}, time.Now())
+			time.Sleep(time.Minute)
+			sessions[0].handle(&c.state, time.Now())
+			time.Sleep(c.doubted)
+			began := time.Now()
+			time.AfterFunc(roundTrip, func() { answerQuestion(sessions[0]) })
+			if client.redialUntil(t.Context(), client.Fresh) || (time.Since(began)-c.want).Abs() > 20*time.Millisecond {
+				t.Errorf("%s: it waited %v", name, time.Since(began))
+			}
+		})
+	}
+}
