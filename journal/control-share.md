@@ -1,7 +1,7 @@
 # Control traffic gets a fixed share of a server's link
 
-**Decision.** A server gives its control messages a fixed share of its uplink, and each peer's interval stretches with the crowd, as in RTCP. Answers to queries get 4%, a seed's refusals 2%,
-and replies to idle peers' probes 1%. No answer is shortened or held back. A seed begins only as many chunks as its link carries, and a chunk that is arriving from it counts as "busy". This stands.
+**Decision.** A server gives its control messages a fixed share of its uplink, and each peer's interval stretches with the crowd, as in RTCP. Answers to queries, a seed's refusals
+and replies to idle peers' probes get 1% each. No answer is held back, and only a list of neighbours is shortened. A seed begins only as many chunks as its link carries, and a chunk that is arriving from it counts as "busy". This stands.
 
 **Problem.** Forty chatters opened a new model at a `host` with an uplink of 1 Mbit/s, and 20 to 35 of them failed with `no reachable holder`, although the seed was alive.
 `test/outside/record/crowd-at-a-slow-seed-fails-its-chats.py` shows it, on kernel links.
@@ -60,9 +60,25 @@ The model and the arrivals are as in the script, and chatters have 100/10 Mbit/s
 
 So the collapse does not need a link as slow as the governor's floor. With the fix, every chat had ended after about 80 s. An arrival costs about 18 kB once, for handshakes, the catalogue and the manifest, which is a seventh of the link at ten arrivals a second.
 
-**The last row misses the aim of 85% for weights,** and the tracker is over its share there. We have not found why. The share is of the uplink that the seed reports, and grows with its reported idleness.
-A seed whose governor has no current measure of its capacity reports at least 50 Mbit/s, which would explain it. The thing to try is a share of what the seed really sends.
-On kernel links at 1 Mbit/s the same build kept the tracker to 4%, with no failure and 218 slices.
+Those runs gave answers 4% and refusals 2%, and their harness was not kept. On kernel links at 1 Mbit/s the last one's build had no failure and 218 slices.
+
+## The last row's missing share
+
+`scenarios/slow-host.yaml` repeats that trial, with the tracker's packets in the seed's queue. We suspected that the seed reported a guessed 50 Mbit/s. **That was wrong:** it reported 7 to 10 Mbit/s and a full load throughout.
+The tracker was over its share because a newcomer's first three answers come before any pause, and because nothing is paced until the seed's first report.
+
+These are the weights that the seed's exchange sent, in percent of its link, with seed 1. Each row adds to the one above.
+
+| | in the 40 s of arrivals | afterwards | the whole run | p99 excess |
+|---|--:|--:|--:|--:|
+| e4034fa7 | 75 | 87 | 81 | 70.9 s |
+| [whole packets](thin-uplinks.md), and answers at 2% | 78 | 88 | 82.7 | 68.3 |
+| answers and refusals at 1%, and [steady queues](steady-queues.md) | 79 | 91 | 84.8 | 67.7 |
+| lists of neighbours cut to 16 while answers are over their share, and less saved up: seeds 7401 to 7403 | 81, 81, 81 | 93, 87, 90 | 86.6, 83.9, 84.9 | 64.8, 65.6, 65.3 |
+
+No chat failed, and fewer lookups did not lengthen them. The second seed has nothing asked of it for 1.3 s near the end. `links.csv` gives figures about 2 points higher, since it counts QUIC's headers and repeats as weights.
+
+**While ten chatters arrive a second, 85% is out of reach.** The manifest and the catalogue take 4.5% of the link, handshakes 3%, first answers 3%, and the steady shares with their acknowledgements 6%. Only the first could be moved, by having peers serve the manifest.
 
 ## What still grows with the crowd
 

@@ -1,0 +1,41 @@
+# A link of known capacity is steered by that capacity
+
+**Decision.** Once a link has been full, the governor holds its rate at the averaged capacity, and corrects that only by what brings the queue to its target. It counts acknowledgements and probes against the uplink.
+A home's uplink then aims at 6 ms instead of 10, and its downlink still at 10. This stands.
+
+## The problem
+
+In a crowd, the delay added to a home's link was 40 to 45 ms at p95, against an aim of 30. We logged the governor's rates beside the true queues at every tick, on virtual packets.
+
+- **Every full uplink swung between 0 and 30 or 40 ms, once in 1.2 s.** The rate was set from one measurement of the drain, which is some percent off and 150 ms old. Below the target it could only rise, and the capacity was the highest of those measurements.
+- **A downlink of 75 Mbit/s was granted at 130.** Its headroom grew whenever half of the rate was in use with no queue, which says nothing of what the link can carry.
+- **A thin uplink's acknowledgements came and went with its downloads,** by a tenth of the link, and the governor learned of that only from the queue.
+
+## What each change gains
+
+These are 16 chatters and 4 donors on the links of `flat-half`, who arrive within 15 s for a model of 180 MB. They ran on virtual packets, once on each of two seeds. Each row adds to the one above.
+
+| | added delay at p95, ms | mean excess, s |
+|---|--:|--:|
+| before | 50, 40 | 14.0, 13.5 |
+| [whole packets and fewer acknowledgements](thin-uplinks.md), in their first form | 44, 38 | 14.5, 13.4 |
+| overhead counted against the uplink | 41, 37 | 14.7, 13.6 |
+| steering by the capacity | 33, 28 | 14.7, 13.9 |
+| both targets at 6 ms | 22, 22 | 14.4, 13.7 |
+| acknowledgements delayed only on a busy thin uplink, and the flood's rules below | 23, 23 | 13.5, 13.0 |
+| **the downlink's target back at 10 ms, and headroom that lasts through a pause** | **26, 24** | **13.6, 12.5** |
+
+A lower target costs the uplinks nothing that we could measure: they carried the same share of their rate at 6 ms as at 10. On the downlink it slows a reply's stops, which need their sources to begin at once.
+The mean excess of `stops` was 10.1, 9.4 and 9.1 s before, and is 10.6, 8.9 and 8.6. With the sixth row it was 11.3 and 10.1. Its added delay fell from 34 to 42 ms to 23 to 27.
+
+## A flood of losses
+
+Two of the governor's tests failed with any change at all, and showed real faults. When a link is far slower than the governor thinks, the repeats of lost packets are charged at the lowest rates.
+
+- That debt kept the link idle for seconds after the rates had recovered. It is now at most half a second.
+- A server took its own overflowing queue for other traffic's, and competed with it. Heavy loss with a long queue now rules that out, and is believed in full, since no peer can feign the queue.
+
+## What failed
+
+- **Reserving only three quarters of each connection's rate,** so that more write at once. A fast uplink's wire is 95 to 96% full, because its writers' windows close now and then. This gained under 1% there, and the mean excess rose by 0.3 and 1.1 s.
+- **Letting the headroom decay while the link is not full.** After a route change a distant node then took 4 s to regain its rate.
