@@ -236,3 +236,39 @@ func TestADiscardReachesTheTrackerWhileTheSeedIsDown(t *testing.T) {
 		t.Error("the tracker has not heard of it")
 	}
 }
+
+func TestASuccessorTakesOverASwarmWhoseServerIsGone(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	heir, donors := newMachine(t), []*machine{s.volunteer(), s.volunteer(), s.volunteer()}
+	heir.run("join", s.invite.String())
+	for _, m := range append(donors, heir) {
+		m.donate(2)
+	}
+	s.awaitCopies(4, 3)
+	key := strings.TrimSpace(heir.run("successor"))
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	heir.begin("successor", "--take-over", addr).fail("does not name")
+	s.operator.run("ban", "198.51.100.0/24")
+	s.operator.run("successor", key)
+	eventually(t, "the heir has heard", func() bool { return s.heard(heir, wire.Donor).Version == s.catalog().Version })
+	s.seed.kill()
+	s.tracker.kill()
+
+	invite := strings.TrimSpace(heir.run("successor", "--take-over", addr))
+	heir.daemon("host")
+	eventually(t, "the new tracker has the catalogue", func() bool { return s.heard(heir, wire.Tracker).Version > 0 })
+	heir.run("join", invite)
+	file := generate(t, 2)
+	heir.run("publish", file, "--name", "new", "--no-profile")
+	for _, m := range donors {
+		eventually(t, "a donor follows the successor", func() bool {
+			c := s.heard(m, wire.Donor)
+			return len(c.Models) == 2 && len(c.BannedNetworks) == 1
+		})
+	}
+	newcomer := newMachine(t)
+	newcomer.run("join", invite)
+	newcomer.beginChat().wantReply(s.want)
+}

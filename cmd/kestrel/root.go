@@ -69,7 +69,7 @@ saved for every later command (kestrel config max-upload 5Mbit).`,
 		asks(newDescribeCommand(env)), newHostCommand(env),
 		asks(newWithdrawCommand(env)), asks(newDiscardCommand(env)), lists(newInviteCommand(env)), asks(newEnrolCommand(env)), asks(newPeersCommand(env)),
 		lists(newBanCommand(env)), newSeedCommand(env), lists(newSeedsCommand(env)), newTrackerCommand(env), lists(newTrackersCommand(env)),
-		asks(newRotateKeyCommand(env)), asks(newCatchUpCommand(env)))
+		asks(newRotateKeyCommand(env)), asks(newCatchUpCommand(env)), asks(newSuccessorCommand(env)))
 	group("Try out and check:", newDemoCommand(env), newStatusCommand(env), newDoctorCommand(env), newGenerateCommand())
 	root.AddCommand(newLingerCommand(env))
 	return root

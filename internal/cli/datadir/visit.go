@@ -56,6 +56,15 @@ func (d Dir) savedCatalog(root catalog.Key) catalog.Catalog {
 	return newestOf(catalog.Catalog{}, root, node.SavedCatalog(d.Node(wire.Chatter), root), node.SavedCatalog(d.Node(wire.Donor), root))
 }
 
+// SavedEnvelope returns the newest signed catalogue of a swarm that this machine's chatter or donor has, or nil.
+func (d Dir) SavedEnvelope(root catalog.Key) []byte {
+	envelope := node.SavedCatalog(d.Node(wire.Donor), root)
+	if newestOf(catalog.Catalog{}, root, envelope).Version < d.savedCatalog(root).Version {
+		return node.SavedCatalog(d.Node(wire.Chatter), root)
+	}
+	return envelope
+}
+
 // rememberThefts passes on to this machine's chatter and donor any theft that a command has heard of without them.
 func (d Dir) rememberThefts(root catalog.Key, heard node.Heard) {
 	for _, role := range []wire.Role{wire.Chatter, wire.Donor} {

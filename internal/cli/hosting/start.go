@@ -49,6 +49,20 @@ func InitSwarm(dir datadir.Dir, trackerAddrs []string, seedAddr string, closed b
 	return folder, err
 }
 
+// TakeOver makes the operator's folder of a swarm that this machine has joined, and whose successor has this key. This machine becomes
+// its only tracker and seed.
+func TakeOver(dir datadir.Dir, joined catalog.Invite, key catalog.Signer, trackerAddr string) (*publish.Folder, error) {
+	trackerID, trackerErr := node.Identity(dir.Node(wire.Tracker))
+	seedID, seedErr := node.Identity(dir.Node(wire.Seed))
+	if err := errors.Join(trackerErr, seedErr); err != nil {
+		return nil, err
+	}
+	return publish.TakeOver(dir.Operator(), publish.Takeover{
+		Envelope: dir.SavedEnvelope(joined.Root), Ticket: joined.Ticket, Key: key,
+		Tracker: trackerAt(trackerID, trackerAddr), Seed: seedID, SeedAddr: SeedBeside(trackerAddr),
+	})
+}
+
 // StartTracker starts a tracker. Unless cfg says where to listen, the tracker takes the port that the invite gives for it.
 // An unpaced tracker has donors make extra copies as fast as their links allow.
 func StartTracker(ctx context.Context, cfg node.Config, unpaced bool) (*node.Tracker, error) {

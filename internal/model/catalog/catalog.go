@@ -278,9 +278,11 @@ func Inspect(envelope []byte) (Catalog, error) {
 		return Catalog{}, ErrFirstFormat
 	}
 	var c Catalog
-	decoded := decode(e, catalogType, &c) && decode(c.SealedCharter, charterType, &c.Charter)
-	genuine := decoded && signedBy(c.SealedCharter, c.Root) && signedBy(e, c.Key)
-	if !genuine {
+	var chartered bool
+	if decode(e, catalogType, &c) {
+		c.Charter, chartered = openCharter(c.SealedCharter)
+	}
+	if !chartered || !signedBy(e, c.Key) {
 		return Catalog{}, ErrForged
 	}
 	if err := c.check(); err != nil {

@@ -40,6 +40,10 @@ type Charter struct {
 	// counts its epochs again, so another key of those epochs may be one that the operator has appointed since the backup.
 	RetiredKeys     []Key  `json:"retired_keys,omitempty"`
 	RetiredKeysFrom uint64 `json:"retired_keys_from,omitzero"`
+	// Successor is the key that may take the root key's place, or zero. If it has done so, and has signed this charter, then Appointment
+	// is the root key's charter that named it.
+	Successor   Key            `json:"successor,omitzero"`
+	Appointment *dsse.Envelope `json:"appointment,omitempty"`
 	// Settled says that whatever was signed in the epochs before it may be undone. Only earlier
 	// versions of Kestrel raise it.
 	Settled uint64 `json:"settled,omitzero"`
@@ -125,7 +129,9 @@ func (c Catalog) hasJoinedRevivalOf(old Catalog) bool {
 // SetCharter signs a new charter with the root key, and puts it in the catalogue. It also sets the
 // catalogue's version to the first one of the charter's epoch.
 func (c *Catalog) SetCharter(charter Charter, root Signer) error {
-	charter.Root = root.Key()
+	if charter.Appointment == nil {
+		charter.Root = root.Key()
+	}
 	if err := charter.check(); err != nil {
 		return err
 	}
@@ -163,9 +169,9 @@ func (c Catalog) TheftNotice() []byte {
 // VerifyCharter decodes what TheftNotice returns, and checks that root has signed it.
 func VerifyCharter(notice []byte, root Key) (Charter, error) {
 	var e dsse.Envelope
-	var c Charter
-	genuine := json.Unmarshal(notice, &e) == nil && signedBy(e, root) && decode(e, charterType, &c) && c.Root == root
-	if !genuine {
+	_ = json.Unmarshal(notice, &e) // A malformed envelope has no genuine signature.
+	c, genuine := openCharter(e)
+	if !genuine || c.Root != root {
 		return Charter{}, ErrForged
 	}
 	return c, c.check()

@@ -117,11 +117,14 @@ func compareStamps(a, b Stamp) int {
 }
 
 // Follows reports whether c may take the place of old without undoing any of the operator's changes.
-// That is so if c is old or descends from it, or if the root key has overruled old's key. It is
+// That is so if c is old or descends from it, or if the root key has overruled old's key or its successor. It is
 // assumed if old is older than every ancestor that c names.
 func (c Catalog) Follows(old Catalog) bool {
 	if c.Version <= old.Version {
 		return c.Stamp() == old.Stamp()
+	}
+	if c.dismisses(old.Charter) {
+		return true
 	}
 	if old.ListsTheft(c.Key) { // A move from an old backup appoints such a key for a later epoch.
 		return false

@@ -24,6 +24,11 @@ func changes(was, now catalog.Catalog) []string {
 func facts(c catalog.Catalog) (lines []string) {
 	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
 	say("signing key %v", c.Key)
+	if c.Appointment != nil {
+		say("takeover by successor %v", c.Successor)
+	} else if c.Successor != (catalog.Key{}) {
+		say("successor %v", c.Successor)
+	}
 	for _, theft := range c.Thefts {
 		say("theft of signing key %v", theft.Key)
 	}

@@ -251,7 +251,7 @@ func (d *draft) recharter(charter catalog.Charter) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoRoot, err)
 	}
-	if root.Key() != d.Root {
+	if root.Key() != charter.Holder() {
 		return fmt.Errorf("%w, but %s holds a different key", ErrNoRoot, path)
 	}
 	return d.SetCharter(charter, root)

@@ -55,12 +55,8 @@ func create(dir string, trackers []wire.Peer, first catalog.Catalog, public cata
 		return nil, err
 	}
 	f := folderAt(dir)
-	if err := os.MkdirAll(f.path(ModelsDir), 0o755); err != nil {
+	if err := makeFolder(dir); err != nil {
 		return nil, err
-	}
-	if durable.IsExposed(dir) {
-		return nil, fmt.Errorf("the drive of %s keeps no permissions, so other users could read the swarm's keys there; "+
-			"choose a data folder on another drive, which need not have room for the models", dir)
 	}
 	err = f.locked(func() error {
 		if _, err := f.Catalog(); err == nil {
@@ -94,6 +90,15 @@ func create(dir string, trackers []wire.Peer, first catalog.Catalog, public cata
 		return nil, err
 	}
 	return f, nil
+}
+
+func makeFolder(dir string) error {
+	err := os.MkdirAll(filepath.Join(dir, ModelsDir), 0o755)
+	if err == nil && durable.IsExposed(dir) {
+		return fmt.Errorf("the drive of %s keeps no permissions, so other users could read the swarm's keys there; "+
+			"choose a data folder on another drive, which need not have room for the models", dir)
+	}
+	return err
 }
 
 // unfinishedKeys returns the files of the keys that an interrupted Init has made.

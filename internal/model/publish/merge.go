@@ -26,6 +26,10 @@ func mergeCharters(base, ours, theirs catalog.Charter) catalog.Charter {
 	if theirs.Epoch < base.Epoch {
 		return c
 	}
+	if ours.Successor == base.Successor && ours.Holder() == base.Holder() {
+		c.Successor = theirs.Successor
+		c.Appointment = theirs.Appointment
+	}
 	if ours.Key == base.Key {
 		c.Key = theirs.Key
 	}

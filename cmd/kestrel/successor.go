@@ -1,0 +1,104 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+)
+
+func newSuccessorCommand(env *environment) *cobra.Command {
+	var remove bool
+	var takeOver string
+	var root rootFlag
+	cmd := &cobra.Command{
+		Use:   "successor [KEY]",
+		Short: "Name who may take the swarm over, or take it over",
+		Long: `A successor can run the swarm when its operator no longer does. Members keep their invites and their weights.
+
+The successor runs this command on a machine that has joined the swarm. It prints a key, which is no secret.
+The operator gives that key to the same command, with the root key at hand.
+
+The successor can take over at any time, with --take-over and the address of a server, and then has all of an
+operator's powers, except that of naming a successor. The first root key can end that with --remove, or by
+naming another. That undoes whatever the successor has signed and the operator's folder lacks.`,
+		Example: "  kestrel successor\n  kestrel successor KEY\n  kestrel successor --take-over swarm.example.org",
+		Args:    takes(0, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 1 && (remove || takeOver != "") {
+				return errors.New("give either a successor's key, or --remove, or --take-over")
+			}
+			if len(args) == 0 && !remove {
+				return actAsSuccessor(env, takeOver)
+			}
+			var key catalog.Key
+			if !remove {
+				if err := key.UnmarshalText([]byte(strings.TrimSpace(args[0]))); err != nil {
+					return fmt.Errorf("give the key that `kestrel successor` prints on the successor's machine: %w", err)
+				}
+			}
+			folder, err := env.openToSign(cmd.Context())
+			if err != nil {
+				return err
+			}
+			if err := publish.NameSuccessor(root.of(folder), key); err != nil {
+				return root.explain(err)
+			}
+			announceCatalog(cmd.Context(), env, folder)
+			return env.report(map[string]bool{"named": !remove}, func(io.Writer) {})
+		},
+	}
+	cmd.Flags().BoolVar(&remove, "remove", false, "end the successor's appointment")
+	cmd.Flags().StringVar(&takeOver, "take-over", "", "as the successor, run the swarm from this machine, at this `address`")
+	cmd.MarkFlagsMutuallyExclusive("remove", "take-over")
+	root.declare(cmd)
+	env.declareJSON(cmd)
+	return cmd
+}
+
+// actAsSuccessor prints this machine's key, or takes the swarm over if it is given an address.
+func actAsSuccessor(env *environment, address string) error {
+	if _, c, err := operatorsCatalog(env); err == nil && address == "" {
+		return env.report(map[string]catalog.Key{"successor": c.Successor}, func(w io.Writer) {
+			if c.Successor == (catalog.Key{}) {
+				env.note("This swarm has no successor. To name one, give the key that this command prints on the successor's machine.")
+			} else {
+				fmt.Fprintf(w, "%x\n", c.Successor[:])
+			}
+		})
+	}
+	joined, err := env.dir.MemberInvite(env.join)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(string(env.dir), "successor-"+joined.Root.String()+".pem")
+	if err := os.MkdirAll(string(env.dir), 0o700); err != nil {
+		return err
+	}
+	key, err := publish.SuccessorKey(path)
+	if err != nil {
+		return err
+	}
+	if public := key.Key(); address == "" {
+		env.note("Back up %s, and keep a donor running here, so that this machine knows the swarm. Give the operator this key:", path)
+		return env.report(map[string]catalog.Key{"successor": public}, func(w io.Writer) { fmt.Fprintf(w, "%x\n", public[:]) })
+	}
+	if address, err = hosting.WithPort(address); err != nil {
+		return err
+	}
+	folder, err := hosting.TakeOver(env.dir, joined, key, address)
+	if err != nil {
+		return err
+	}
+	env.note("You run this swarm now, and %s is your root key. Start `kestrel host`, which names the models to publish again; `kestrel export` saves their files. "+
+		"Then run `kestrel join` here with this invite, so that your donor tells the others:", folder.RootPath())
+	return reportOwnInvite(env, folder)
+}

@@ -1,0 +1,91 @@
+package publish
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// NameSuccessor uses the root key to let another key take the swarm over, or none if that is zero. It ends any earlier appointment.
+// That overrules a successor who has taken over, so the folder need not have what that one has signed.
+func NameSuccessor(f *Folder, successor catalog.Key) error {
+	copies := slices.DeleteFunc(f.copies(), func(c Copy) bool {
+		theirs, _ := catalog.Inspect(c.Envelope) // One that is not genuine is ignored in any case.
+		return theirs.Appointment != nil
+	})
+	return f.WithCopies(func() []Copy { return copies }).update(func(d *draft) error {
+		if root, err := loadKey(f.rootPath); err == nil && d.Appointment != nil && root.Key() == d.Successor {
+			return errors.New("only the swarm's first root key can name a successor; to hand the swarm on, give away a backup with your own root.pem")
+		}
+		if d.Successor == successor && d.Appointment == nil {
+			return errUnchanged
+		}
+		if d.Appointment != nil {
+			return d.recharterWithNewKey(d.WithSuccessor(successor))
+		}
+		return d.recharter(d.WithSuccessor(successor))
+	})
+}
+
+// SuccessorKey returns the key in a file, which it makes if there is none.
+func SuccessorKey(path string) (catalog.Signer, error) {
+	key, err := loadKey(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		key = catalog.NewSigner()
+		err = saveKey(path, key)
+	}
+	return key, err
+}
+
+// A Takeover is what a successor needs in order to run a swarm.
+type Takeover struct {
+	// Envelope is the swarm's newest catalogue, and Ticket that of the invite with which the successor has joined.
+	Envelope []byte
+	Ticket   catalog.Signer
+	Key      catalog.Signer
+	// Tracker and Seed take the places of all the swarm's own.
+	Tracker  wire.Peer
+	Seed     wire.PeerID
+	SeedAddr string
+}
+
+// TakeOver makes dir the operator's folder of a swarm that has named a successor. Models, bans and invites stay as they are. It can be
+// repeated if it is interrupted.
+func TakeOver(dir string, t Takeover) (*Folder, error) {
+	c, err := catalog.Inspect(t.Envelope)
+	if err != nil || c.Successor != t.Key.Key() || c.Appointment != nil {
+		return nil, errors.New("the swarm's catalogue, as this machine has it, does not name this machine's key as the successor, or that has taken over already")
+	}
+	f := folderAt(dir)
+	if had, err := f.Catalog(); err == nil && (had.Root != c.Root || had.Appointment != nil) {
+		return nil, fmt.Errorf("%s already holds a swarm", dir)
+	} else if err != nil && !errors.Is(err, ErrNoSwarm) {
+		return nil, err
+	}
+	if err := makeFolder(dir); err != nil {
+		return nil, err
+	}
+	if err := durable.WriteFile(f.path(catalogFile), t.Envelope, 0o644); err != nil {
+		return nil, err
+	}
+	if err := saveKey(f.rootPath, t.Key); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return f, f.update(func(d *draft) error {
+		if _, err := f.loadTicket(PublicInvite); err != nil && t.Ticket.Private() != nil && t.Ticket.Key() == d.PublicTicket {
+			d.before = append(d.before, func() error { return f.saveTicket(PublicInvite, t.Ticket) })
+		} else if _, err := d.admit(OperatorInvite); err != nil {
+			return err
+		}
+		d.removeSeeds(d.Seeds...)
+		d.addSeed(t.Seed, t.SeedAddr)
+		charter := d.TakenOver()
+		charter.Trackers = asTrackers([]wire.Peer{t.Tracker})
+		return d.recharterWithNewKey(charter)
+	})
+}
