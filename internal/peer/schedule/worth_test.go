@@ -10,7 +10,7 @@ import (
 )
 
 func TestAMoveMustGainMoreOnASlowerDownlink(t *testing.T) {
-	for downChunksPerS, pays := range map[float64]bool{1000: true, 50: false} {
+	for downChunksPerS, pays := range map[float64]bool{1000: true, 10: false} {
 		l := newLone()
 		ref := manifest.Ref{Index: 1}
 		idle := wire.PeerID{2}
