@@ -4,16 +4,12 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // minGuesses is how many guessed slices must fit on the disk for an engine's draft to be worth computing.
 const minGuesses = 8
-
-// draftShare is the share of a full cache that may be cleared for one draft's guesses.
-const draftShare = 0.25
 
 // An expectation is what the engine of one chat has said that it is about to acquire.
 type expectation struct {
@@ -27,14 +23,12 @@ type expectation struct {
 type expectations struct {
 	mu    sync.Mutex
 	chats []*expectation
-	// evicting means that the running turns have needed a slice for which there was no free room.
-	evicting atomic.Bool
 }
 
 // Expect implements engine.Cache. The exchange decides which of the guessed slices are worth fetching.
 func (p *Pager) Expect(ctx context.Context, needed, guessed []int) (absent []int) {
-	absent = p.absent(slices.Concat(needed, guessed))
-	if !p.cfg.Store.Room.Fits(int64(len(needed)+minGuesses)*p.expertBytes) && !p.makeRoomForDraft(ctx, len(p.absent(needed)), absent) {
+	// To evict for guesses cost more bytes and time than it saved. See journal/drafting-ahead.md.
+	if !p.cfg.Store.Room.Fits(int64(len(needed)+minGuesses) * p.expertBytes) {
 		return nil
 	}
 	all := &p.expected
@@ -49,24 +43,9 @@ func (p *Pager) Expect(ctx context.Context, needed, guessed []int) (absent []int
 		allGuessed = appendIndexes(allGuessed, e.guessed)
 	}
 	p.cfg.Exchange.Drafted(p.cfg.Manifest.ID(), allNeeded, allGuessed)
-	p.claimOnly(own, p.absent(needed))
-	return absent
-}
-
-// makeRoomForDraft evicts for the first of a draft's absent slices, which begin with the needed ones, and reports whether any guess
-// can be stored. It does so only once the turn has had to evict anyway. A turn that fits on the disk loses none of its own slices.
-func (p *Pager) makeRoomForDraft(ctx context.Context, needed int, absent []int) bool {
-	if !p.cfg.Store.Room.Fits(int64(needed) * p.expertBytes) {
-		p.expected.evicting.Store(true)
-	}
-	capacity := p.MaxAsk()
-	room := int(draftShare * float64(capacity))
-	p.mu.Lock()
-	if spare := capacity - (len(p.claimed) - p.cfg.Manifest.Dense()); spare >= needed {
-		room = min(room, spare)
-	}
-	p.mu.Unlock()
-	return p.expected.evicting.Load() && room >= needed+minGuesses && p.makeRoom(ctx, absent[:min(room, len(absent))]) == nil
+	needed = p.absent(needed)
+	p.claimOnly(own, needed)
+	return slices.Concat(needed, p.absent(guessed))
 }
 
 // of returns a chat's expectation, and forgets those of the chats that have ended.

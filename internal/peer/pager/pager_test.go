@@ -40,11 +40,6 @@ type swarm struct {
 // room for the given number of slices.
 func newSwarm(t *testing.T, room int) *swarm {
 	t.Helper()
-	return newSwarmOf(t, 8, room)
-}
-
-func newSwarmOf(t *testing.T, experts, room int) *swarm {
-	t.Helper()
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -53,7 +48,7 @@ func newSwarmOf(t *testing.T, experts, room int) *swarm {
 	}
 	spec := synth.DefaultSpec()
 	spec.Layers = 1
-	spec.Experts = experts
+	spec.Experts = 8
 	spec.SliceBytes = sliceBytes
 	spec.DenseBytes = sliceBytes
 	spec.Routing.Hot = 2

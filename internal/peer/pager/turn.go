@@ -58,7 +58,6 @@ func (p *Pager) Turn() (end func()) {
 		}
 		p.unclaim = nil
 		clear(p.claimed)
-		p.expected.evicting.Store(false)
 		if p.stopPrefetch != nil {
 			p.stopPrefetch()
 			p.stopPrefetch = nil
