@@ -32,3 +32,4 @@ But versions share slices, and a donor that lacks the manifest of a version whic
 
 **A week of releases.** 200 donors that nobody had enrolled gave six times the size of three models. Each day one model was replaced and its old file deleted, and each night a third of the donors were off.
 With no discard, the third release had stayed short of three copies. With a discard whenever `publish` or `status` asked for one, every release had three within 30 s. At first `status` also asked on a night when no copy was missing, so it now waits until one is.
+The week was run again once the advice read samples, with every second old file overwritten at the same size. The advice named each of those, and all seven releases had three copies within 28 s, in one run on two cores.

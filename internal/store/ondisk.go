@@ -60,26 +60,28 @@ func (o *Origin) VerifyOnDisk(h manifest.Hash) error {
 	return sliceError(h, err)
 }
 
-// verifyInFiles verifies a slice that lies in the files which are now at some paths, and returns its chunk hashes. It computes those
-// itself, since the operator's folder drops those of a retired version.
-func verifyInFiles(slice manifest.Slice, paths []string, extents []manifest.Extent) (manifest.ChunkHashes, error) {
+// verifyInFiles verifies a slice that lies in the files which are now at some paths, and returns its chunk hashes.
+func verifyInFiles(slice manifest.Slice, paths []string, extents []manifest.Extent) (hashes manifest.ChunkHashes, err error) {
+	err = readFromDisk(paths, extents, func(r io.ReaderAt) (err error) {
+		hashes, err = hashChunks(r, slice)
+		return err
+	})
+	return hashes, err
+}
+
+// hashChunks verifies a slice whose chunk hashes may not be known, as a retired version's are not, and returns those.
+func hashChunks(r io.ReaderAt, slice manifest.Slice) (manifest.ChunkHashes, error) {
 	var sums []byte
 	buf := make([]byte, min(slice.Bytes, max(1, scanBytes/slice.ChunkBytes)*slice.ChunkBytes))
-	err := readFromDisk(paths, extents, func(r io.ReaderAt) error {
-		for start := 0; start < slice.Bytes; start += len(buf) {
-			data := buf[:min(len(buf), slice.Bytes-start)]
-			if _, err := r.ReadAt(data, int64(start)); err != nil {
-				return err
-			}
-			for chunk := range slices.Chunk(data, slice.ChunkBytes) {
-				sum := manifest.Sum(chunk)
-				sums = append(sums, sum[:]...)
-			}
+	for start := 0; start < slice.Bytes; start += len(buf) {
+		data := buf[:min(len(buf), slice.Bytes-start)]
+		if _, err := r.ReadAt(data, int64(start)); err != nil {
+			return manifest.ChunkHashes{}, err
 		}
-		return nil
-	})
-	if err != nil {
-		return manifest.ChunkHashes{}, err
+		for chunk := range slices.Chunk(data, slice.ChunkBytes) {
+			sum := manifest.Sum(chunk)
+			sums = append(sums, sum[:]...)
+		}
 	}
 	return slice.VerifyHashes(sums)
 }

@@ -182,16 +182,7 @@ func (r *SeedReader) computeHashes(data io.ReaderAt, slice manifest.Slice) (mani
 	if known {
 		return hashes, nil
 	}
-	var sums []byte
-	buf := make([]byte, slice.ChunkBytes)
-	for i := range slice.Chunks() {
-		start, length := slice.Span(i, 1)
-		if _, err := data.ReadAt(buf[:length], int64(start)); err != nil {
-			return hashes, err
-		}
-		sums = append(sums, manifest.Cut(buf[:length], slice.ChunkBytes).Bytes()...)
-	}
-	hashes, err := slice.VerifyHashes(sums)
+	hashes, err := hashChunks(data, slice)
 	if err != nil {
 		return hashes, err
 	}
