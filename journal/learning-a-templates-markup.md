@@ -33,6 +33,14 @@ Of 6,000 random layouts, 2,397 were accepted at first, and 20 of those misread t
 | markup | as in | what it would take |
 |---|---|---|
 | an id within a call | Solar Open, Mistral Small 3.2 | a slot for it, and ids of the form that the template demands |
-| a list of JSON objects | FireFunction | a separator in the grammar, and calls that no tag opens |
+| a list of JSON objects | FireFunction | deriving what the table now says of Granite 3 |
 | Python's syntax, or tags named for their keys | LFM2, MiniMax M3 | a notation of their own, as Gemma has |
-| none, since the template never shows a call | Granite 3, Phi-4 mini | an entry in the table. Granite 3.1 1B wrote `<tool_call>` in plain text, although its prompt asked for the token `<|tool_call|>` |
+| none, since the template never shows a call | Phi-4 mini | an entry in the table |
+
+## The count
+
+We have 103 real templates, from the two packages that the tests use. 29 show a call, which is read back exactly. 63 have no markup for calls, and are taught one. Of the other 11, five are Granite 3's, which now have an entry.
+Six are refused: LFM2.5-VL, FireFunction, GLM-4 9B, Nemotron Mini and two of Phi-4 mini. None of those is a mixture of experts, but LFM2 has relatives that are.
+llama.cpp's own 65 templates are in its repository, which we could not get, so that count was not repeated. Nor could we get Solar Open's template or a model of LFM2, and we wrote no reader from memory.
+
+Granite 3.1 1B is the first trained model to call a tool here. It showed two things that its template does not: it writes `<tool_call>` in plain text, though it is asked for the token `<|tool_call|>`, and it puts the arguments before the name.

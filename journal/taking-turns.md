@@ -22,7 +22,7 @@ Only the last was built.
 - **A context was not cheap.** llama.cpp writes zeros over all of it, an eighth of the RAM, to make or to empty one. That is why [side requests](long-prompts.md) got no second context. On Linux we replace that with `MADV_DONTNEED`, so a context takes memory as it fills. Another is opened only if all of it would fit.
 - **Equal turns are not enough.** One layer of a long prompt takes as long as a hundred tokens of a reply, so with a step each, a short reply would wait a layer for every token. Turns go by time spent. A newcomer that started level with the others took 1.3 to 3.2 s for four tokens on two busy cores. It now gets a head start of a second, but only one in two seconds does, or a stream of short requests would starve a long one. That gave 0.64 to 0.86 s, or 1.6 while the model was still being read from the disk, and 1.2 beside a prompt of 2,000 tokens.
 - **A chat that waits for the network [steps aside](waiting-for-slices.md).**
-- **A GPU's gate has one log of picks,** so there chats change only between passes. Its memory is all planned for experts, so the default there is one chat.
+- **A GPU's gate has one log of picks,** so there chats change only between passes. Its memory is all planned for experts, so by default they [swap one context](sharing-a-gpu.md).
 - **A cancelled chat that does not stop** used to have its process killed after 5 s. That now waits until no other chat wants the process. A template or schema that runs away [fails alone](a-request-fails-alone.md).
 
 ## Which models stay

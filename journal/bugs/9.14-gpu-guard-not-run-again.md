@@ -11,6 +11,6 @@
 **Fix.** None is known to be needed. The same tests pass on Vulkan's software device. With the check in `gpuGate.audit` taken out, `TestAnAbsentExpertOnAGPUIsNeverUsed` fails there in both of its cases, with wrong text. So it does test the guard.
 `TestAConversationOnAGPUOutlastsARestart` is for saved conversations, and needs a real GPU, so it has never run.
 
-**Meanwhile.** Run that test on your GPU, or give `--gpu-layers 0`.
+**Meanwhile.** Run `kestrel doctor --gpu`, or give `--gpu-layers 0`.
 
 **Test.** `go test -run GPU ./internal/engine/llama`, on a machine with a GPU.
