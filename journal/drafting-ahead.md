@@ -64,7 +64,7 @@ The last row says that a real model which drafts much worse than ours would gain
 | **in the real context, and it is taken back afterwards** | It takes no memory, and by the table above the layers that are computed twice cost next to nothing. |
 
 Taking tokens back is what a next turn does already. A hybrid model needs a copy of its recurrent state first, so it drafts only after a token that has stalled. DeepSeek V4 makes no drafts, since restoring its state moves its sliding window.
-Nor does a model with experts on the GPU, whose gate has not been taught to. `TestADraftLeavesNoTrace` compares every logit with the whole file's, and fails if the state is not restored or the sampler is not copied.
+`TestADraftLeavesNoTrace` compares every logit with the whole file's, and fails if the state is not restored or the sampler is not copied.
 
 A draft ends at the first layer after its expert has come, so it uses only time that would have been idle. Guesses evict nothing, count as no use, and cannot fail a chat.
 The scheduler fetches them by [the rule for all guesses](guessing.md#one-rule-for-drafts-and-the-endgame-too), whose page has what they gain with flat routing.
@@ -75,3 +75,21 @@ That covers both a model that guesses badly and a machine whose tokens take long
 [The first reply from end to end](filling-the-link.md#on-llamacpp-from-end-to-end) has what it gains on llama.cpp itself.
 We ran its 1,000 Mbit/s case again at 611f9d0a, once each, on six cores of a busy host. From the first token to the last took 46.4 s with neither drafts nor the fill, 26.7 with the fill alone, and 24.5 with drafts alone.
 They fetched 968, 1,433 and 972 slices. The first run met the busiest time, which flatters the other two.
+
+## On a GPU, beside other chats, and in a full cache
+
+| case | how | result |
+|---|---|---|
+| experts on a GPU | An absent expert reads as zeros there already, so the gate skips the upload, and the audit skips the draft. | The logits are the file's on Vulkan's software device. No real GPU has run it, and it is not timed. |
+| beside other chats | A draft starts only if no other chat is ready to compute, and ends at the next layer when one is. The pager fetches the guesses of all chats. | The logits are the file's. It is not timed. |
+| a full cache | Once the turn had had to evict, a draft cleared up to a quarter of the cache for its guesses. | **It lost, and is gone.** 63521c6e has it. |
+
+The last was run on kernel links of 300 Mbit/s, with four layers of random weights in Qwen3-30B-A3B's shape, a cache of 400 MB and a reply of 260 tokens.
+
+| | MB received | last token, s |
+|---|--:|--:|
+| no drafts | 1,365, 1,365 | 50.3, 50.5 |
+| drafts that evict | 1,601, 1,612 | 52.8, 52.2 |
+| the same, with arrived guesses held as the turn's own slices are | 1,666 | 55.9 |
+
+We took the extra bytes for guesses that were evicted before their use, but the third row says otherwise. The model may simply draft badly, since one blank expert is a large part of four layers. We did not run it with room to spare, which would tell.

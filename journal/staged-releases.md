@@ -1,6 +1,6 @@
 # Staged releases
 
-**Decision.** A staged model is an entry in a second list of the signed catalogue, `staged`. Seeds, trackers and donors treat both lists as listed, and a chatter drops the second as it reads the catalogue.
+**Decision.** A staged model is an entry in a second list of the signed catalogue, `staged`. Seeds, trackers and donors treat both lists as listed, and a chatter drops the second as it reads the catalogue, unless it [preloads](preloading.md).
 Staged copies are placed like any new model's, except while a released slice is short of copies. This stands.
 
 **Problem.** A crowd that rushes a new model waits for one seed, and for donors that spend their links on fetching. The guide said to announce a model only when it has three copies, but a replacement is offered the moment that it is published.

@@ -12,7 +12,7 @@ Granite has 24 layers of 32 experts, of which a token uses 8. In Q8_0 it has 1.4
 ## What agreed
 
 It ran unchanged. Through a swarm it gives the whole file's reply. Its tokens, and the lengths of its prompts, are those of Python's transformers, and its short greedy replies are llama-server's.
-The Python packages of OpenAI, Anthropic and Ollama all drive it. `TestTrainedModels` keeps checking that. Tools are refused, since [its template never shows a call](learning-a-templates-markup.md#what-is-still-refused).
+The Python packages of OpenAI, Anthropic and Ollama all drive it. `TestTrainedModels` keeps checking that. It [calls tools](learning-a-templates-markup.md#the-count) too.
 
 ## The share of experts that a prompt needs
 
@@ -69,6 +69,33 @@ That gains 3 to 4 s of the first token. We expected the whole reply to gain as m
 | 4 | the last tenth of the model arrives, and few tokens come |
 | 7.5 | tokens come at two thirds of the file's pace. Three spinning threads share three cores with the node here, so this may be the benchmark's doing |
 | 1.5 | `run` checks and syncs its files before it exits. The download is written nowhere |
+
+### Where the 11 s went
+
+We ran the 300 Mbit/s case again on four cores of a busy host, and counted the link's bytes twice a second. "After" has the two changes of 80f493a4.
+
+| threads | | first token | last token | exit |
+|---|---|---|---|---|
+| 2 | downloading first | 40.2, 39.8 | | 57.4, 60.9 |
+| | before | 40.3, 39.4 | 57.6, 55.9 | 59.0, 57.2 |
+| | after | 43.4, 39.9, 39.2 | 59.1, 56.4, 55.0 | 59.7, 57.2, 55.7 |
+| 4 | downloading first | 39.5 | | 53.1 |
+| | before; after | 41.0; 41.3 | 75.2; 80.3 | 76.8; 81.1 |
+
+**With cores to spare, the gap is within the noise of the engine's own speed,** which took 15 to 23 s over the same file. The first run "after" lost 4 s of its link, for a reason that we did not find.
+With a thread on every core the reply crawled long after the download had ended. The node then took 0.5% of a core, but the links' emulator took 9% at a higher priority, and the host stole up to 30%. Every thread spins until the one that was put off returns.
+So we take most of the 11 s to have been the benchmark's three threads on three cores. The one run of the download with four threads did not suffer so, and we have not shown why.
+
+| what is the product's | before | after |
+|---|--:|--:|
+| the link idles while the engine starts. It now starts while the dense weights arrive | 0.6 to 0.8 s | 0.2 s |
+| `run` reads its files again before it exits. It now does so on all cores | 1.4 s | 0.7 to 0.9 s |
+| the link takes a second to fill, where TCP's start is shorter | 1.2 s | 1.2 s |
+
+Kestrel cannot win by much here. The reply needs nearly all of the model, the link is full for all but 2 s, and little of the reply can be computed before the last expert has come.
+The embeddings are 54 MB, of which a chat reads a few hundred rows. To page them as [lookup tables](lookup-tables.md) would save up to 1.4 s, but add a stop for each new page, and need a new manifest. That is not built.
+
+### In a prompt
 
 A forecast from the prompt's length would start sooner, but the length is itself a guess: Granite's template adds a system message to a question of two words.
 
