@@ -52,6 +52,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [uplink-queue](uplink-queue.md): The uplink is one queue, which drains only as the link does.
 - [rules-that-stopped-paying](rules-that-stopped-paying.md): Five of the scheduler's rules stopped paying.
 - [pushing-a-model](pushing-a-model.md): Pushing a new model gains in a large flat crowd, and loses elsewhere.
+- [one-forecast](one-forecast.md): One forecast of each source.
 
 ## The network
 
@@ -70,6 +71,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [broken-lanes](broken-lanes.md): A lane that trickles, is held back or keeps being reset is given up for QUIC.
 - [fast-link-limits](fast-link-limits.md): What limits a fast link once it is on TCP.
 - [downlink-grants](downlink-grants.md): The downlink is granted with the asks.
+- [steady-queues](steady-queues.md): A link of known capacity is steered by that capacity.
+- [thin-uplinks](thin-uplinks.md): A thin uplink spends little on overhead.
 
 ## Trackers
 
@@ -193,6 +196,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [dense-models-and-embeddings](dense-models-and-embeddings.md): Dense models, embeddings and reranking.
 - [learning-a-templates-markup](learning-a-templates-markup.md): Learning a template's markup by rendering it.
 - [trained-models](trained-models.md): The first models that others trained.
+- [pictures](pictures.md): Pictures.
 
 ## Measuring
 
@@ -215,6 +219,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [simulated-rate-error](simulated-rate-error.md): Simulated nodes are wrong about their uplinks.
 - [virtual-links](virtual-links.md): Virtual links.
 - [swarms-of-every-kind](swarms-of-every-kind.md): Swarms drawn from all that a scenario can say.
+- [real-peers-at-the-target](real-peers-at-the-target.md): Real peers at the target's size.
 
 ## Testing
 
