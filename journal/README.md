@@ -73,6 +73,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [downlink-grants](downlink-grants.md): The downlink is granted with the asks.
 - [steady-queues](steady-queues.md): A link of known capacity is steered by that capacity.
 - [thin-uplinks](thin-uplinks.md): A thin uplink spends little on overhead.
+- [punching-symmetric-nat](punching-symmetric-nat.md): Punching between a cone NAT and a symmetric one.
 
 ## Trackers
 
@@ -170,6 +171,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [model-facts-and-presets](model-facts-and-presets.md): Where a model's details and presets are kept.
 - [page-branches-and-joining](page-branches-and-joining.md): Branches on the chat page, and joining from it.
 - [outlasting-an-outage](outlasting-an-outage.md): A chat that a person watches outlasts an outage.
+- [preloading](preloading.md): Having a model before its release.
+- [sharing-after-a-chat](sharing-after-a-chat.md): Going on sharing after `kestrel run`.
 
 ## Engines
 
