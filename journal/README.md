@@ -200,6 +200,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [learning-a-templates-markup](learning-a-templates-markup.md): Learning a template's markup by rendering it.
 - [trained-models](trained-models.md): The first models that others trained.
 - [pictures](pictures.md): Pictures.
+- [cheap-turns](cheap-turns.md): Cheap turns.
+- [sharing-a-gpu](sharing-a-gpu.md): Sharing a GPU, and keeping it from slowing a large model.
 
 ## Measuring
 
