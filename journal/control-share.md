@@ -1,7 +1,7 @@
 # Control traffic gets a fixed share of a server's link
 
-**Decision.** A server gives its control messages a fixed share of its uplink, and each peer's interval stretches with the crowd, as in RTCP. Answers to queries, a seed's refusals
-and replies to idle peers' probes get 1% each. No answer is held back, and only a list of neighbours is shortened. A seed begins only as many chunks as its link carries, and a chunk that is arriving from it counts as "busy". This stands.
+**Decision.** A server gives its control messages a fixed share of its uplink, and each peer's interval stretches with the crowd, as in RTCP. Answers to queries and a seed's refusals get 1% each,
+and replies to idle peers' probes half of that. No answer is held back, and only a list of neighbours is shortened. A seed begins only as many chunks as its link carries, and a chunk that is arriving from it counts as "busy". This stands.
 
 **Problem.** Forty chatters opened a new model at a `host` with an uplink of 1 Mbit/s, and 20 to 35 of them failed with `no reachable holder`, although the seed was alive.
 `test/outside/record/crowd-at-a-slow-seed-fails-its-chats.py` shows it, on kernel links.
