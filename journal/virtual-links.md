@@ -24,7 +24,15 @@ We adjusted nothing to fit them.
 The delay added to a home's link was 59 to 67 ms at p95, against 61 to 70. In these five, virtual links are a little kinder, as processors and disks that take no time should make them.
 
 They still agree on a later scheduler and transport. At d901340c, `flat-half` with `--fraction 0.5 --seed 301` gave 21.7 and 8.2 s on kernel links, and 22.6 and 8.0 on virtual ones. The added delay was 44 and 42 ms.
-The same run on kernel links, while tests shared its cores, gave 114 and 44 s with a lag of 41 ms, and so was not even void. Trust a run on kernel links only if its lag is a few milliseconds.
+The same run on kernel links, while tests shared its cores, gave 114 and 44 s with a lag of 41 ms, and so was not even void.
+
+So a run on kernel links is now void above 12 ms, and flagged above 5. These are 8 chatters and 2 donors with one seed, on a busy host, with fewer cores or beside loops that spin. Virtual links gave a mean excess of 8.3 s.
+
+| lag, ms | 8 | 8 | 10 | 10 | 14 | 16 | 21 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| mean excess, s | 13.2 | 15.3 | 11.7 | 13.4 | 17.9 | 32.1 | 45.2 |
+
+Lag is a weak sign: beside nine loops on three cores, e4034fa7 took 31 s with a lag of only 10 ms. Trust a run on kernel links only if its lag is a few milliseconds.
 
 ## One process for each what?
 

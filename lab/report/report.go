@@ -12,8 +12,13 @@ import (
 )
 
 // maxLag is how late the links' timers may be before the run says more about
-// the host than about the swarm.
-const maxLag = 50 * time.Millisecond
+// the host than about the swarm. On kernel links the nodes' governors take lateness for queueing, so far less is allowed, and a
+// run over doubtfulKernelLag is already slowed. journal/virtual-links.md has the measurements.
+const (
+	maxLag            = 50 * time.Millisecond
+	maxKernelLag      = 12 * time.Millisecond
+	doubtfulKernelLag = 5 * time.Millisecond
+)
 
 // Report holds the figures of one run. It is report.json.
 type Report struct {
@@ -97,7 +102,7 @@ func New(rec *Record) *Report {
 		LeftOut: len(rec.Turns) - len(turns),
 		Crashes: append([]string{}, rec.Crashes...),
 		OverCap: len(where(rec.Nodes, func(n Node) bool { return n.DiskBytes > 0 && n.StoredBytes > n.DiskBytes })),
-		Void:    rec.Lag > maxLag,
+		Void:    rec.Lag > maxLag || (rec.Links == "kernel" && rec.Lag > maxKernelLag),
 		LagMs:   rec.Lag.Seconds() * 1000,
 
 		Times:      TimesOf(turns),

@@ -91,6 +91,7 @@ func TestRunsThatDoNotCount(t *testing.T) {
 		"a wrong reply":              func(r *Record) { r.Turns[7].ReplySHA256 = "wrong" },
 		"even in a turn that is hit": func(r *Record) { r.Turns[7].ReplySHA256, r.Turns[7].Struck = "wrong", true },
 		"late timers":                func(r *Record) { r.Lag = 51 * time.Millisecond },
+		"less late on kernel links":  func(r *Record) { r.Links, r.Lag = "kernel", 14*time.Millisecond },
 	} {
 		rec := example()
 		spoil(rec)

@@ -71,6 +71,9 @@ func (r *Report) remarks() []string {
 			lines = append(lines, "slice waits and lone misses are hidden inside the program, and show as 0; --system packages measures them")
 		}
 	}
+	if r.Links == "kernel" && r.LagMs > doubtfulKernelLag.Seconds()*1e3 {
+		lines = append(lines, "THE MACHINE WAS BUSY, which can double the waits; repeat the run on quiet cores, or on virtual links")
+	}
 	if r.Failed > 0 {
 		lines = append(lines, fmt.Sprintf("%d TURNS FAILED, so the p99 excess does not count", r.Failed))
 	}
