@@ -51,6 +51,9 @@ func takeSubmissions(folder *publish.Folder, seed *node.Seed, log *slog.Logger) 
 		}
 		var s publish.Submission
 		err := json.NewDecoder(io.LimitReader(conn, maxSubmissionBytes)).Decode(&s)
+		if err == nil && folder.MayBeOld() && !hasHeardSwarm(folder) {
+			err = errors.New("it has been restored, and has yet to hear from the swarm; try again in a minute")
+		}
 		if err == nil {
 			err = publish.Submit(folder, ticket, s)
 		}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -139,6 +140,12 @@ func (f *Folder) RotateStolenKey() error {
 			return err
 		}
 		d.undoUnreviewed()
+		if undone := without(changes(d.parent, d.Catalog), "- "+discardFact); len(undone) > 0 {
+			d.after = append(d.after, func() error {
+				f.warn(fmt.Errorf("it has undone what host took from the swarm after the restore; make again whichever of that was yours: %s", strings.Join(undone, "; ")))
+				return nil
+			})
+		}
 		charter := d.charterAfterTheft(copies)
 		if len(d.parent.Thefts) == 0 {
 			// 82c33128 listed a donor's revoked id only among the other keys, which after a theft no longer shuts it out.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,13 +41,16 @@ func TestChangesThatWereTakenUnseenAreUndoneAsAThiefs(t *testing.T) {
 		if !errors.Is(warning, ErrUnreviewed) || must(f.Catalog()).DiscardsRetired() {
 			t.Errorf("%s: a change has renewed the discard, or warns of %v", name, warning)
 		}
-		check(t, undo(f))
+		check(t, undo(f.WithWarnings(func(err error) { warning = err })))
 		c := must(f.Catalog())
 		if !slices.Equal(c.Models, before.Models) || !slices.Equal(c.Seeds, before.Seeds) || !slices.Equal(c.BannedNetworks, networks("12.0.0.0/8", "10.0.0.0/8")) {
 			t.Errorf("%s: the changes since the backup are %q", name, changes(before, c))
 		}
 		if name == "theft" && !c.Disowns(versionOf(after, "m"), after.Key, after.Version) {
 			t.Error("the version that was taken unseen counts as genuine")
+		}
+		if name == "theft" && !strings.Contains(warning.Error(), "- ban of 11.0.0.0/8") {
+			t.Errorf("the operator is told only that %v", warning)
 		}
 	}
 }
