@@ -1,42 +1,58 @@
 # Should the catalogue be a set of signed records?
 
-**Decision.** Not as first proposed, and nothing is built. A plain union converges, but it does not remove the hard cases: five of today's rules come back as rules about what a record's signer had seen.
-The size limits do not need it, so lift those first. Then try the design below as a pure function, and keep it only if it passes the present tests of forks and thefts. All of this is reasoning, with no measurement, and no second reader has tried to refute it.
+**Decision, which stands.** No. The catalogue stays one signed snapshot. A union of records converges, but it gives another answer than today's tests demand in a quarter of their joins, and the rules that would mend that are the ones that it was to replace.
+The snapshot's limits were [lifted without it](a-large-catalogue.md). The trial is commit c44dd8b0.
 
 ## The problem
 
-Each change signs a whole snapshot, so a restored folder forks everything, and [no rule can choose the side](which-side-of-a-fork-is-stale.md). The snapshot also holds at most 18 profiles of large models and 3,200 invites.
+Each change signs a whole snapshot, so a restored folder forks everything, and [no rule can choose the side](which-side-of-a-fork-is-stale.md). About 2,000 lines join forks, and they have bred 110 bugs. A study guessed that records would save 1,900 lines.
 
 ## The design
 
-A *record* has a subject (a model's name, a ban, an invite, a seed), a value, the hashes of the records that it replaces, and a signature. A node keeps the union of all that it has seen.
-A subject's *heads* are its records that no other replaces. With one head, that is the value. With several, a ban, revocation or withdrawal wins, and two versions of a name are a conflict that fails explicitly.
-The state is a function of the set, so order and repetition cannot matter.
+A *record* has a subject (a model's name, a ban, an invite, a seed), a value, the hashes of the records that it replaces, and a signer. A node keeps the union of all that it has seen.
+A subject's *heads* are its records that no other replaces. With several, a ban, revocation or withdrawal wins, and two other values are a conflict. After a theft, the charter lists the stolen key's genuine records.
 
-Each opening of a restored or moved folder is a new *writer*, with a random id. A writer's records form a hash chain, and each record also names the tips of the other chains that its writer had.
-A node takes a record only after all that it names. Nodes compare tips, and send what follows them, so a ban is one record of about 300 bytes.
+## The trial
 
-## Attempts to refute it
+The merge is a pure function of about 110 lines. On 500 seeds of 40 random steps, with forks, unions and thefts, every order and repetition gave the same state.
 
-| case | what goes wrong | what it takes |
+Then every test of package `publish` was run with a hook that turned each signed change into records. At each catch-up it compared today's result with the union of the sides. Charters were left out, since the root key signs those either way.
+
+| catch-ups | count | the union agrees | it differs | today's refuses, and asks |
+|---|---|---|---|---|
+| no side chosen | 119 | 83 | 26 | 10 |
+| `--keep mine` or `--keep swarm` | 42 | 17 | 21 | 4 |
+
+The 26, by their first cause:
+
+| count | what the union does | judgement |
 |---|---|---|
-| A peer leaves a ban out. | Within a chain, the gap shows. But a restored folder's chain does not name a ban that it never saw, so a newcomer that is shown only that chain finds it complete. | Nothing can prove that no other tip exists. A tracker must still catch up and confirm, and `host` must sign a record that names every tip that it hears. That is `catch-up`, without its questions. |
-| A folder cannot tell that it was restored. | It continues its chain, and two records share a place. | Identify records by hash alone, so that a chain may branch. Writers' ids then add nothing, and should go. |
-| A stale folder publishes a name that has since been withdrawn. | The withdrawal wins, silently, though the operator meant to publish. Today the command is refused. | `publish` must still ask the swarm first, and `status` must list the records that have lost. |
-| Both sides publish a name. | Every chat with that name fails until the operator chooses, and the operator may be gone. Today nodes keep the side that they have. | Both versions stay listed and repaired, and answer to `NAME@VERSION`. A running conversation keeps its own. |
-| A stale folder signs a discard. | If it means "all retired versions", it deletes last copies that its signer never saw. | It names versions by hash. Even so, the other side may have published one again, so a concurrent listing must beat a discard. There the restriction must lose. |
-| A stale folder lifts a ban that the other side lifted and imposed again. | Nothing: it replaces only the first ban, and the second is still a head. | This is what `nonce` does today, and it comes free. |
-| A donor is revoked by its id on one side, and given a new enrolled invite on the other. | Those are two subjects, so no heads compete, and the invite lets the revoked donor in. | An invite readmits only if its record descends from the revocation. That replaces `generations`, but the state is no longer a function of each subject alone. |
-| Each side removes a different one of the two enrolled invites. | The union has none, which means that strangers' copies count again. | "Enrols" must be a subject of its own. Every rule across subjects needs the same search, and so does every limit: two valid sets can have a union that is too large. |
-| A thief signs records. | "A restriction wins" lets the thief withdraw and ban everything, and sign without end. The charter must then take records *out*, so the set no longer only grows. | The charter names the genuine tips, and all else under that key is void. But a stale operator's tips omit genuine bans, and nothing tells those from the thief's. That question remains for a person. |
-| A replacement waits for a seed that has its file. | The seed holds no signing key, so it cannot sign the release. | The operator's `host` signs it later, which is today's held-back catalogue under another name. |
-| 50,000 enrolments, and years of changes. | A newcomer needs every record to know that it has all: 15 MB and 50,000 signatures before its first chat. | Signed checkpoints, which are snapshots again. A record from a fork older than the checkpoint must still be merged, so tombstones stay. Enrolments should be certificates that their donors carry, outside the set. |
-| Programs of protocol 14. | They read only snapshots, and refuse one that does not descend from their own. | A snapshot is signed beside the records until 14 is dropped, so the code grows before it shrinks. |
+| 5 | releases a version that the other side had cancelled or given up while it was staged | wrong: chats get it |
+| 2 | takes what a retired key has signed | wrong |
+| 1 | goes on trusting the seed that a move left behind | wrong: it is an anchor |
+| 6 | drops a newly staged version, or keeps one that was released | wrong, but only a loss of work |
+| 3 | keeps or drops a licence | small |
+| 3 | reports two versions of a name as a conflict | as designed; today one side's wins |
+| 6 | differs on a waiting replacement, or on a repeated `enrol --everyone --remove` | the replay's fault: it cannot see the command |
 
-## What follows
+Nearly all of the first 17 come from one fact: subjects are not independent. A release touches the staged version and the released one, a move touches two seeds and a ban, and a key's retirement touches everything.
+Better subjects would mend some, but each such rule is one of today's again. Records also have no way to dismiss a side, which half of the `--keep` cases need.
 
-The merge holds. "No ban is undone" holds for a node that has heard of the ban, as today. The saving is smaller than the 1,900 lines that were estimated, since asking before signing, confirming, held-back releases and the questions after a theft all stay.
+## What would have stayed in any case
 
-1. Move profiles beside the manifests, and enrolments into certificates. A short change already travels as a patch. So that lifts the worst limits with no new merge, and a newcomer's download stays small.
-2. Have `host` run `catch-up` by itself whenever that has no question to ask. That is most of "`host` is enough after a restore".
-3. Only then write the merge of a hash graph as a pure function, with the rows above as its first tests.
+These are reasoned, and were not tried.
+
+| case | what it takes |
+|---|---|
+| A restored folder's records do not name a ban that it never saw. | Nothing proves that no other record exists, so a tracker must still catch up and confirm. |
+| A stale folder publishes a name that has since been withdrawn, and silently loses. | Commands must still ask the swarm before they sign. |
+| A stale folder signs a discard, and the other side lists that version again. | Here the restriction must lose. |
+| A stale operator declares a theft, and omits genuine bans. | Nothing tells those from the thief's, so a person must still look. |
+| A replacement waits for a seed that has its file. | That is today's held-back catalogue, under another name. |
+| A newcomer needs every record to know that it has all. | Signed checkpoints, which are snapshots again. |
+
+So the aim of 9,700 lines in `internal/model` was missed, by either road. A rewrite might save about half of the 2,000 lines; that is an estimate.
+
+## The wrong guess
+
+An earlier reading expected the hard cases to be bans and revocations. Where no key had been retired, the union agreed on every ban and revocation that the operator had typed. It was staging that it got wrong.
