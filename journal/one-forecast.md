@@ -2,6 +2,7 @@
 
 **Decision.** A source has one measured rate, which is what it would reach with the downlink to itself, and one forecast of when it will finish. That forecast decides what the source is asked for,
 and one rule moves the chunks that it shows to be late. No chunk is asked of two sources. This stands. It replaced the deal of a stop, the first hedger and [the endgame](endgame.md), which e4034fa7 has.
+[Ten more rules](the-receivers-rules.md) went with them.
 
 ## The problem
 
@@ -18,4 +19,30 @@ Simulated, as p99 / mean excess in seconds. `flat-machines` is the mean of seeds
 | e4034fa7 | 45.3 / 24.1 | 1.9 | 11.7 / 9.7 |
 | the endgame at all times, and the hedger only for silent sources | 41.7 / 23.1 | 1.3 | 9.9 / 8.4 |
 | one rate, and chunks only moved, never asked twice | 41.0 / 22.8 | 0.9 | 8.7 / 8.0 |
-| **no deal** | 42.3 / 23.1 | 1.0 | 8.8 / 8.1 |
+| **no deal** (7bb64bf8) | 42.3 / 23.1 | 1.0 | 8.8 / 8.1 |
+
+The deal is worth 1 to 3% of `flat-machines`, which is about the noise. It was worth nothing on 24 drawn swarms, and lost on packets: `stops` with seed 11 gave 10.6 / 9.4 with it and 9.4 / 8.5 without.
+A source that keeps up is now taken at its word, so its ordinary window holds most of a stop.
+
+**A lost packet is not lateness.** With 1% loss nearly every chunk of 180 packets loses one, and so arrives a round trip late. Allowing for that took `stops` on packets from 10.0 / 8.3 to 9.5 / 7.8, over seeds 12 to 15.
+
+**A guess is cheaper than we thought.** `TurnPrice` was 0.8, because a guess that is asked for in a gap mostly arrives with the next stop. The price at a source that others need stays at 1.6 in all.
+
+| `stops` on virtual packets | before | after |
+|---|--:|--:|
+| from 0.8 to 0.5, seed 11 | 9.4 / 8.5 | 7.9 / 6.8 |
+| from 0.5 to 0.3, seeds 12 to 15 | 9.5 / 7.8 | 8.1 / 6.3 |
+
+The second step and the round trip together took the 24 drawn swarms from 25.3 / 9.45 to 24.1 / 8.85, in simulation. Part of the gain is that the forecast expects a reply of 32 tokens, and these have more.
+
+## What failed
+
+| trial | result |
+|---|---|
+| the plain measured rate, with no source taken at its word | `stops` 10.4 / 8.7 against 8.7 / 8.0 |
+| cheaper moves for chunks that cannot be under way yet, with a margin for busy sources | `flat-machines` 42.4 / 23.9 against 42.3 / 23.1, with twice the duplicates |
+| a source's share of the downlink by what it owes, as [the grants](downlink-grants.md) have it | `flat-half` on packets, two seeds: 22.5 / 11.0 against 24.8 / 11.0; 2% worse in simulation. Not kept. |
+| moves that must gain three times as much; half as many guesses in flight | `stops` on packets 8.3 / 6.5, and with both 8.7 / 7.4, against 8.1 / 6.3 |
+| penalizing a source only if its batch is overdue | Fifteen silent sources passed a chunk round for ever, since each move reset their silence. The liars' stories caught it. Losing the last ask is now what counts. |
+
+We did not build one thing that might halve the remaining duplicates. A receiver sees a message's header a chunk's time before its end, and so could know which chunks are under way.
