@@ -65,7 +65,7 @@ func (c *Chatter) Move(ctx context.Context, model, path string) (Exported, error
 		return Exported{}, err
 	}
 	mv.leaveFor(slices.DeleteFunc(sharers, func(other *manifest.Manifest) bool {
-		return other.Hash() == m.Hash() || !c.isHere(other, []*manifest.Manifest{m})
+		return other.Hash() == m.Hash() || !removal{c.cfg.Store, []*manifest.Manifest{m}}.isHere(other)
 	}))
 	err = mv.open()
 	defer closeAll(mv.files)

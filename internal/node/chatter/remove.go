@@ -34,7 +34,7 @@ func (c *Chatter) Remove(ctx context.Context, model string) (freedBytes int64, e
 	if err != nil {
 		return 0, err
 	}
-	kept := slices.DeleteFunc(others, func(m *manifest.Manifest) bool { return !c.isHere(m, removed) })
+	kept := slices.DeleteFunc(others, func(m *manifest.Manifest) bool { return !removal{c.cfg.Store, removed}.isHere(m) })
 	if namesVersion(model) {
 		listed, err := c.replacements(ctx, removed)
 		if err != nil {
@@ -61,13 +61,6 @@ func (c *Chatter) replacements(ctx context.Context, removed []*manifest.Manifest
 		}
 	}
 	return listed, nil
-}
-
-// isHere reports whether a model counts as being on this machine. It does unless it has slices that the removed models
-// lack, and none of those has been fetched.
-func (c *Chatter) isHere(m *manifest.Manifest, removed []*manifest.Manifest) bool {
-	own := slices.DeleteFunc(m.HashesOf(allSlices(m)), func(h manifest.Hash) bool { return inventory.AnyContains(removed, h) })
-	return len(own) == 0 || c.cfg.Store.Has(m.Slice(0).Hash) || slices.ContainsFunc(own, c.cfg.Store.Imports.Knows)
 }
 
 // Prune deletes the slices of the versions that the operator has replaced or withdrawn. It keeps those that a listed
@@ -228,7 +221,7 @@ func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, 
 			if freedBytes, err = c.cfg.Store.Cache.Remove(doomed, givenUp...); err != nil {
 				return err
 			}
-			freedBytes += c.dropDoubles(removed, kept, givenUp)
+			freedBytes += removal{c.cfg.Store, removed}.dropDoubles(kept, givenUp)
 			for _, m := range removed {
 				if slices.Contains(givenUp, m) {
 					c.owned.remove(m)
@@ -248,27 +241,4 @@ func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, 
 		return freedBytes, fmt.Errorf("cannot delete the weights: %w", err)
 	}
 	return freedBytes, chatErr
-}
-
-// dropDoubles deletes the cache's copies of the removed models' slices that are kept only for models which run from imported
-// files, as a moved one does. It returns how much disk that has freed.
-func (c *Chatter) dropDoubles(removed, kept, givenUp []*manifest.Manifest) (freedBytes int64) {
-	s := c.cfg.Store
-	needCache := slices.DeleteFunc(slices.Clone(kept), func(m *manifest.Manifest) bool {
-		hashes := m.HashesOf(allSlices(m))
-		return slices.ContainsFunc(hashes, s.Imports.Linked) && len(slices.DeleteFunc(hashes, s.Imports.Imported)) == 0
-	})
-	for _, m := range removed {
-		for _, h := range m.HashesOf(allSlices(m)) {
-			isDouble := s.Imports.Imported(h) && !s.Imports.Linked(h)
-			if isDouble && !inventory.AnyContains(needCache, h) {
-				freeableBytes := s.Room.FreeableBytes(h)
-				s.Cache.DropImported([]manifest.Hash{h}, givenUp...)
-				if s.Imports.Linked(h) {
-					freedBytes += freeableBytes
-				}
-			}
-		}
-	}
-	return freedBytes
 }
