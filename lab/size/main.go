@@ -23,7 +23,7 @@ func largeTypes() map[string]int {
 		"internal/model/metadata.Store":      64,
 		"internal/model/publish.Folder":      128,
 		"internal/network.Host":              65,
-		"internal/node/chatter.Chatter":      67,
+		"internal/node/chatter.Chatter":      66,
 		"internal/peer/donor.Donor":          132,
 		"internal/peer/exchange.Exchange":    69,
 		"internal/peer/schedule.downloader":  64,
