@@ -40,6 +40,16 @@ A deputy would be a trusted donor that becomes a tracker when none answers. Repa
 An operator who trusts a donor that far can [add it as a tracker](../docs/guide/operate.md#add-a-tracker), which also takes the root key. A deputy would differ only in being dormant, and would add a rule for when to wake, which a partition makes wrong.
 And a deputy helps only the operator who thought of it in time. `leave` with no anchor is a question of [whom to trust](whom-to-trust.md), and a tracker does not answer it.
 
+The best that a deputy could be is a second tracker that is already running. So the churn described below was run for 16 "hours" with one, and without, on two busy cores.
+
+| | seed 11 | seed 12 |
+|---|---|---|
+| donors alone: fewest copies at the end of an hour; slices under three, summed over the hours; lost | 2; 39; 0 | 2; 52; 0 |
+| with the second tracker | 1; 959; 0 | 0; 1,012; 3 |
+
+The tracker did worse, and held the mean near three copies. The likely cause is that its trials of new donors, and its waits for absent ones, run on real clocks, while this churn is 180 times too fast.
+So this shows that donors need no deputy to keep their copies. It does not show that a tracker is worse at a real pace. Seed 12 also ran on more crowded cores.
+
 ## The result
 
 The real programs ran on loopback, each in a /24 of its own, on three busy cores. There were 40 donors with room for ten copies in all, and 1,005 slices. From the moment that `host` was killed, one donor was killed every 3.3 s,

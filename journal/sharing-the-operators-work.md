@@ -19,6 +19,7 @@ A disk that is rolled back to a snapshot shows no sign, and still needs `catch-u
 
 Publishers' own signatures would have made the catalogue a union of records, which [did not pay](catalogue-as-records.md). So a publisher is an invite with some names, the handshake proves it, and the seed signs. Revocation, forks and thefts need nothing new.
 The price is that nobody can publish while the operator's machine is down.
+At first a restored `host` signed at once, and an outside test had a revoked publisher replace a model with it. Now it waits for one change by the operator. A disk snapshot shows no sign, and waits only for its tracker to catch up.
 
 The publisher's machine is no new kind of seed. Its donor imports the file, and an import is never an anchor. It gets none of a seed's rules for a launch, and what that costs a crowd has not been measured.
 

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
@@ -126,6 +128,10 @@ func TestAPublisherReleasesFromItsOwnMachine(t *testing.T) {
 	}
 	wantWords(t, s.operator.run("invite", "--list"), "publishes alice-*")
 
+	saved := filepath.Join(s.operator.data, "operator", "catalog.json")
+	check(t, durable.WriteFile(saved, s.envelope(), 0o644)) // The folder now looks restored.
+	alice.begin("withdraw", "alice-1").fail("has been restored")
+	s.operator.run("invite", "alice", "--publishes", "alice-*")
 	alice.run("withdraw", "alice-1")
 	s.operator.run("invite", "alice", "--publishes", "")
 	alice.begin("publish", first, "--name", "alice-1").fail("may not publish")

@@ -271,4 +271,14 @@ func TestASuccessorTakesOverASwarmWhoseServerIsGone(t *testing.T) {
 	newcomer := newMachine(t)
 	newcomer.run("join", invite)
 	newcomer.beginChat().wantReply(s.want)
+
+	s.startTracker()
+	s.startSeed()
+	ending := s.operator.begin("successor", "--remove")
+	back := strings.TrimSpace(ending.succeed())
+	wantWords(t, ending.stderr.String(), "kestrel join")
+	newcomer.run("join", back)
+	if c := s.heard(newcomer, wire.Chatter); c.Stamp() != s.catalog().Stamp() {
+		t.Errorf("a member that has joined again has version %d", c.Version)
+	}
 }

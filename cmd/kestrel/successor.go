@@ -29,7 +29,8 @@ The operator gives that key to the same command, with the root key at hand.
 
 The successor can take over at any time, with --take-over and the address of a server, and then has all of an
 operator's powers, except that of naming a successor. The first root key can end that with --remove, or by
-naming another. That undoes whatever the successor has signed and the operator's folder lacks.`,
+naming another. After a takeover, members must then join again with a new invite, which undoes whatever the
+successor has signed and the operator's folder lacks.`,
 		Example: "  kestrel successor\n  kestrel successor KEY\n  kestrel successor --take-over swarm.example.org",
 		Args:    takes(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -49,11 +50,16 @@ naming another. That undoes whatever the successor has signed and the operator's
 			if err != nil {
 				return err
 			}
+			was, _ := folder.Catalog() // The change fails by itself if that cannot be read.
 			if err := publish.NameSuccessor(root.of(folder), key); err != nil {
 				return root.explain(err)
 			}
 			announceCatalog(cmd.Context(), env, folder)
-			return env.report(map[string]bool{"named": !remove}, func(io.Writer) {})
+			if was.Successor != (catalog.Key{}) && was.Successor != key {
+				env.note("If the former successor has taken over, members talk only to that one's tracker, and each must run `kestrel join` with a new invite to come back. " +
+					"Check `kestrel trackers` and `kestrel seeds` first. This is the invite as it stands:")
+			}
+			return reportOwnInvite(env, folder)
 		},
 	}
 	cmd.Flags().BoolVar(&remove, "remove", false, "end the successor's appointment")

@@ -51,8 +51,8 @@ func takeSubmissions(folder *publish.Folder, seed *node.Seed, log *slog.Logger) 
 		}
 		var s publish.Submission
 		err := json.NewDecoder(io.LimitReader(conn, maxSubmissionBytes)).Decode(&s)
-		if err == nil && folder.MayBeOld() && !hasHeardSwarm(folder) {
-			err = errors.New("it has been restored, and has yet to hear from the swarm; try again in a minute")
+		if err == nil {
+			err = checkKnowsPublishers(folder)
 		}
 		if err == nil {
 			err = publish.Submit(folder, ticket, s)
@@ -66,6 +66,18 @@ func takeSubmissions(folder *publish.Folder, seed *node.Seed, log *slog.Logger) 
 		log.Info("a publisher has asked for a change", "invite", ticket, "action", s.Action, "model", s.Entry.Name, "refusal", a.Refusal)
 		_ = json.NewEncoder(conn).Encode(a) // A publisher that hears nothing asks again.
 	})
+}
+
+// checkKnowsPublishers returns an error if the folder may lack a publisher's revocation. After a restore the tracker's word is not
+// enough, since the only donor that it has heard from may be that publisher's.
+func checkKnowsPublishers(folder *publish.Folder) error {
+	switch {
+	case folder.MayBeOld():
+		return errors.New("it has been restored or copied, and signs for nobody until the operator has made a change there, such as `kestrel invite NAME --publishes` again")
+	case !hasHeardSwarm(folder):
+		return errors.New("it has yet to hear from the swarm; try again in a minute")
+	}
+	return nil
 }
 
 // Submit asks the swarm's seeds in turn to sign a publisher's request, until one answers. It returns the version of the catalogue

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // changes describes how the catalogue now differs from was, in one line for each thing added or removed.
@@ -63,7 +64,16 @@ func facts(c catalog.Catalog) (lines []string) {
 		say("ban of %v", n)
 	}
 	for _, key := range without(c.Invites, c.PublicTicket) {
-		say("invite %v", key)
+		if ofABatch := c.Batches[wire.BatchOf(key)] > 0; !ofABatch {
+			say("invite %v", key)
+		} else if !c.IsEnrolled(key) {
+			say("unenrolment of invite %v", key)
+		}
+	}
+	for _, key := range c.Revoked {
+		if c.Batches[wire.BatchOf(key)] > 0 { // Any other revocation shows as an invite that is missing.
+			say("revocation of invite %v", key)
+		}
 	}
 	for _, key := range c.Enrolled {
 		if count, isBatch := c.Batches[key]; isBatch {

@@ -127,7 +127,11 @@ func TestAJoinKeepsWhatEachSideHasDoneToABatch(t *testing.T) {
 	check(t, swarm.Revoke("d0"), restored.Unenrol("d1"))
 	theirs := must(swarm.Enrol("theirs"))
 	ours := must(restored.Enrol("ours"))
-	must(hearing(restored, swarm).CatchUp(Both, false))
+	done := must(hearing(restored, swarm).CatchUp(Both, false))
+	if !slices.Contains(done.Folder, fmt.Sprint("+ revocation of invite ", invites[0].Ticket.Key())) ||
+		!slices.Contains(done.Swarm, fmt.Sprint("+ unenrolment of invite ", invites[1].Ticket.Key())) {
+		t.Errorf("catching up shows %q and %q", done.Folder, done.Swarm)
+	}
 	wantStanding(t, restored, invites[0], false, false)
 	wantStanding(t, restored, invites[1], true, false)
 	wantStanding(t, restored, theirs, true, true)
