@@ -8,7 +8,7 @@ At 56a64e4b the catalogue refused the 19th large profile, the 257th model and th
 
 ## What each change gains
 
-The real programs ran on loopback, on two cores, with 2,000 synthetic models of 202 slices, each with a profile, and 50,001 enrolments. They were made with `publish` and `enrol --from`. The spike `catalogue.py` was the pattern, but its models of 20,000 slices would have made 40 million.
+The real programs ran on loopback, on two cores, with 2,000 synthetic models of 202 slices, each with a profile, and 50,001 enrolments. They were made with `publish` and `enrol --from`. Models of 20,000 slices would have made 40 million, a hundred times the target.
 
 | change | without it | with it |
 |---|---|---|

@@ -13,7 +13,7 @@ The swarm's newer catalogue is the operator's own or a thief's, and nothing tell
 | Take it, and forget that. | A thief's model would be declared genuine. |
 | **Take it if the folder looks restored, and keep what it had before.** | The answer to a theft undoes the changes, as it did when they were never taken. After a week it asks instead, since the operator may rely on them by then. |
 
-A disk that is rolled back to a snapshot shows no sign, and still needs `catch-up`. So does a folder that signed before it heard from the swarm.
+A disk that is rolled back to a snapshot shows no sign, and still needs `catch-up`. So does a folder that signed before it heard from the swarm, or since it last took changes: at first the operator's own ban could come between two takings, and was undone with them.
 
 ## Publishers
 

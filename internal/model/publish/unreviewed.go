@@ -41,11 +41,14 @@ func FollowSwarm(f *Folder, seed wire.PeerID) (taken []string, _ error) {
 		removesSeed := !d.IsOperator(seed) && (d.parent.IsOperator(seed) || slices.Contains(d.BannedPeers, seed))
 		movesSeed := d.parent.IsOperator(seed) && d.SeedAddrs[seed] != d.parent.SeedAddrs[seed]
 		hasQuestion := envelope == nil || len(d.conflicts) > 0 || d.parent.LacksTheftOf(d.Charter)
-		if hasQuestion || removesSeed || movesSeed {
+		// The operator's own changes must never lie between the two catalogues, or they would be undone as a thief's.
+		_, last, pending := f.history().unreviewed()
+		changedSince := pending && last.Stamp() != d.parent.Stamp()
+		if hasQuestion || removesSeed || movesSeed || changedSince {
 			return ErrBehind
 		}
 		err := durable.Mkdir(f.path(historyDir), 0o755)
-		if _, _, pending := f.history().unreviewed(); !pending {
+		if !pending {
 			err = errors.Join(err, durable.WriteFile(f.history().file(beforeFile), d.parentEnvelope, 0o644))
 		}
 		return errors.Join(err, durable.WriteFile(f.history().file(afterFile), envelope, 0o644))

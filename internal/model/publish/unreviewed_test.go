@@ -73,6 +73,18 @@ func TestChangesThatTheOperatorHasAcceptedOutlastATheft(t *testing.T) {
 	}
 }
 
+func TestTheOperatorsOwnChangeNeverCountsAsUnreviewed(t *testing.T) {
+	swarm, before, _ := followedFolder(t)
+	check(t, swarm.Ban(nil, networks("12.0.0.0/8")))
+	f := backUp(t, swarm)
+	check(t, swarm.Ban(nil, networks("13.0.0.0/8")))
+	_, _ = FollowSwarm(hearing(f, swarm), before.Seeds[0])
+	check(t, f.RotateStolenKey())
+	if bans := must(f.Catalog()).BannedNetworks; !slices.Contains(bans, networks("12.0.0.0/8")[0]) {
+		t.Errorf("the bans are %v", bans)
+	}
+}
+
 func TestAFolderTakesNothingByItselfWhereThereIsAQuestion(t *testing.T) {
 	ban := func(f *Folder) error { return f.Ban(nil, networks("10.0.0.0/8")) }
 	for name, change := range map[string]func(original, copied *Folder, seed wire.PeerID) error{
