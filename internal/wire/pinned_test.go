@@ -182,9 +182,11 @@ func TestEveryMessageCanGainAField(t *testing.T) {
 
 func TestAMessageThatLacksItsLastFieldIsMalformed(t *testing.T) {
 	kind, fields, _ := split(t, wire.Append(nil, &wire.State{CatalogVersion: 3, CatalogDigest: 5}))
-	const sinceOldestVersion = 1 // KeptModels may be missing.
-	if got, err := readOne(frameOf(kind, fields[:len(fields)-sinceOldestVersion-1], nil)); !errors.Is(err, wire.ErrMalformed) {
-		t.Errorf("got %+v, %v", got, err)
+	const oldestVersionBytes = 6 // The later fields may be missing, but only all together.
+	for length := range len(fields) {
+		if got, err := readOne(frameOf(kind, fields[:length], nil)); errors.Is(err, wire.ErrMalformed) == (length == oldestVersionBytes) {
+			t.Errorf("%d bytes of fields give %+v, %v", length, got, err)
+		}
 	}
 }
 
