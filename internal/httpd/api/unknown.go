@@ -17,7 +17,11 @@ var bookkeeping = regexp.MustCompile(`^(_|x_)|^(user|tags|headers|priority|timeo
 
 // onByDefault are the names of other servers' settings that ask for something when they are false.
 const onByDefault = "addgenerationprompt addspecialtokens skipspecialtokens dosample preservethinking clearthinking think reasoning " +
-	"thinking enablethinking paralleltoolcalls"
+	"thinking enablethinking paralleltoolcalls addbostoken addspecial parsespecial spacesbetweenspecialtokens detokenize " +
+	"includereasoning includethoughts separatereasoning normalize"
+
+// cachePrecision matches the names of other servers' settings for the precision of a context, which look like bookkeeping.
+var cachePrecision = regexp.MustCompile(`cache_(d?type|quant|bits|mode)`)
 
 // checkUnknown returns an error unless a field that its object lacks can be ignored. The object has the fields known.
 func checkUnknown(name, value string, known []string) error {
@@ -31,7 +35,8 @@ func checkUnknown(name, value string, known []string) error {
 		}
 	}
 	isOff := value == "false" && !slices.Contains(strings.Fields(onByDefault), plain)
-	if isOff || bookkeeping.MatchString(snakeCase(name)) {
+	snake := snakeCase(name)
+	if isOff || (bookkeeping.MatchString(snake) && !cachePrecision.MatchString(snake)) {
 		return nil
 	}
 	return fmt.Errorf("the field %.60s is not supported; leave it out of the request", name)
