@@ -10,7 +10,7 @@ import (
 )
 
 func TestAMoveMustGainMoreOnASlowerDownlink(t *testing.T) {
-	for downChunksPerS, pays := range map[float64]bool{1000: true, 10: false} {
+	for downChunksPerS, pays := range map[float64]bool{1000: true, 30: false} {
 		l := newLone()
 		ref := manifest.Ref{Index: 1}
 		idle := wire.PeerID{2}
@@ -27,7 +27,10 @@ func TestAMoveMustGainMoreOnASlowerDownlink(t *testing.T) {
 		l.pass(150 * time.Millisecond)
 
 		d := l.download
-		if moved := d.hedger.minGainS(l.byID[other], l.byID[idle], d.wants.byRef[ref]) < 0.1; moved != pays {
+		second := backlog{lane: d.laneOf(l.byID[idle], wire.ClassDemand)}
+		first := backlog{lane: d.laneOf(l.byID[other], wire.ClassDemand), lastS: second.nextS(loneChunkBytes) + 0.1}
+		d.hedger.backlogs = []backlog{second}
+		if moved := d.hedger.taker(&first, d.wants.byRef[ref], manifest.ChunkRange(loneChunks-1, loneChunks), 0) != nil; moved != pays {
 			t.Errorf("at %v chunks a second, it would move a chunk to gain 0.1 s: %v", downChunksPerS, moved)
 		}
 	}
