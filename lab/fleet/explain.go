@@ -37,7 +37,7 @@ func (o *outcome) explain(out io.Writer) {
 	for _, minute := range slices.Sorted(maps.Keys(byMinute)) {
 		writeSpread(w, fmt.Sprint(minute), byMinute[minute])
 	}
-	fmt.Fprintln(w, "\nmachine\tcores\tbusy at most\tGB at most\tlate packets\tmean excess")
+	fmt.Fprintln(w, "\nmachine\tcores\tbusy at most\tGB at most\tlate packets\tturns wait for a core\tmean excess")
 	for _, r := range o.machines {
 		explainMachine(w, r, over)
 	}
@@ -184,7 +184,7 @@ func (o *outcome) explainRecovery(w io.Writer, k outage) {
 }
 
 func explainMachine(w io.Writer, r *record, turns []turn) {
-	var busiest, excessS, count float64
+	var busiest, excessS, tookS, runnableS, count float64
 	var fullest int64
 	for i, s := range r.Samples[1:] {
 		busiest = max(busiest, (s.BusyS-r.Samples[i].BusyS)/(s.AtS-r.Samples[i].AtS))
@@ -193,9 +193,12 @@ func explainMachine(w io.Writer, r *record, turns []turn) {
 	for _, t := range turns {
 		if t.machine == r {
 			excessS += t.excessS()
+			tookS += secondsBetween(t.Began, t.End.At)
+			runnableS += t.End.Course.Runnable.Seconds()
 			count++
 		}
 	}
 	last := r.Samples[len(r.Samples)-1]
-	fmt.Fprintf(w, "%d\t%d\t%.1f\t%.1f\t%.2f%%\t%.1f\n", r.Nth, r.Cores, busiest, float64(fullest)/1e9, 100*float64(last.Late)/float64(max(1, last.Packets)), excessS/max(1, count))
+	fmt.Fprintf(w, "%d\t%d\t%.1f\t%.1f\t%.2f%%\t%.0f%%\t%.1f\n", r.Nth, r.Cores, busiest, float64(fullest)/1e9,
+		100*float64(last.Late)/float64(max(1, last.Packets)), 100*runnableS/max(1, tookS), excessS/max(1, count))
 }
