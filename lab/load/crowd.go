@@ -69,11 +69,7 @@ func beCrowd(ctx context.Context, o options, in io.Reader, out io.Writer) (err e
 	go c.each(running, c.lookups, (*member).lookUp)
 	go c.each(running, c.steadily(demandsPerS), (*member).askDemand)
 	go c.each(running, c.steadily(neighboursPerS), (*member).askNeighbours)
-	calls := callsPerS
-	if o.release {
-		calls = releaseCallsPerS
-	}
-	go c.each(running, c.steadily(calls), (*member).call)
+	go c.each(running, c.steadily(callsPerS), (*member).call)
 	go c.each(running, c.steadily(departuresPerS), func(m *member, _ time.Time) {
 		if c.members[m.slot].CompareAndSwap(m, nil) {
 			m.leave()
