@@ -26,12 +26,12 @@ That takes over 4,000 chatters at once, and so 20 machines, for five minutes.
 | disks | In memory. In the rehearsal, 400 nodes shared one journal, and more than one thread of each chatter was always waiting for it. |
 | the earlier chatters | They held nothing and asked nothing, but helped. They sent 11% of all weights, which the perfect swarm below does not have. |
 
-*Options that we passed over.* Unpaced tiny slices end a chat in seconds, so 200 would be under way in place of 4,500. Splitting the emulated links' arbiter among machines would have left NAT a mere gate on dials.
+*Options that we passed over.* Unpaced tiny slices end a chat in seconds, so a few hundred would be under way in place of 4,500. Splitting the emulated links' arbiter among machines would have left NAT a mere gate on dials.
 A tunnel in the kernel has no delay without netem, and pays for each small packet, where the carrier sends them in bundles.
 
 ## Where the time went
 
-One run of `target.yaml`, seed 102, with no profile, on the product as of 5b41746b and a few commits more, before the shortlist. The seed and a tracker were killed at 480 s, and the other trackers at 600 and 720 s, each for 20 s.
+One run of `target.yaml`, seed 102, with no profile, on the product as of c652f087, which is before the shortlist and that day's changes to the scheduler. The seed and a tracker were killed at 480 s, and the other trackers at 600 and 720 s, each for 20 s.
 **Of 20,000 turns none was wrong and none failed.** No node crashed or logged a warning.
 
 **The limit** is counted in two ways. A turn's *floor* is the time that its own downlink needs for the slices that the reference engine asked for, plus its computing.
@@ -74,23 +74,23 @@ The *perfect swarm* is the fluid one, with the same links, arrivals and needs. A
 | unexplained, which includes the disk | 0.3% | 3.1% |
 | *meanwhile,* the process is on a core; its threads wait for one; they wait for the disk | 3%; 17%; 2% | 3%; **98%**; 1% |
 
-The seed sent at its full rate throughout. From 360 to 900 s the volunteers sent 1.1 Tbit/s at real size, which is about a quarter of their uplinks.
+The seed sent at its full rate while chatters arrived. From 360 to 900 s the volunteers sent 1.1 Tbit/s at real size, which is under a third of their uplinks.
 
 **Why the last were last.**
 
 - *A slower machine.* All 200 of the slowest turns ran on one machine of the 44, whose nodes waited for a core 91% of the time. So 417 s measures our machines. Even the best of them made nodes wait, so 110 s is a ceiling too.
-- *Arriving first.* On the other machines, half of the slowest 1% began in the first 80 s. They lost 45 s in queues, 45 s on last chunks and 26 s at the seed.
+- *Arriving first.* On the 34 machines, half of the slowest 1% began in the first 80 s. They lost 45 s in queues, 45 s on last chunks and 26 s at the seed.
 - *NAT.* The median excess was 30 s for open chatters, 46 behind a cone and 59 behind a symmetric NAT. The simulation had said that NAT hardly matters in a large crowd.
-- *More work.* The run's own tail, from 1,900 s on, is chatters on 100 Mbit/s, whose excess was under 40 s.
-- *Not the kills.* The median excess of the turns that began in each minute fell steadily through them. But the model had left the seed by then: see [the second run](#killing-the-seed-while-it-is-the-only-source).
+- *More work.* The run's own tail is late arrivals on slow links. No turn that began after 1,800 s had an excess of over 40 s.
+- *Not the kills.* The median excess of the turns that began in each minute fell steadily through them. But the model had left the seed by then.
 - *One unplanned fault.* The machine of the tracker that had the lookups ran out of CPU for two minutes. Lookups of over a second were 3.5% in the turns that overlapped that, and 0.2% in the rest.
 
 ## What the servers needed
 
 | at its peak | |
 |---|---|
-| the swarm | 19,657 nodes up, 4,591 in a turn, a million packets a second, and **13,200 dials a second,** against the simulation's 7,100 |
-| a tracker | 0.3 to 0.9 cores, or 2.1 while 13,000 peers fetch the new manifest; 570 MB |
+| the swarm | 19,657 nodes up, 4,591 in a turn, a million packets a second, and **13,200 dials a second,** counting each attempt, against the simulation's 7,100 |
+| a tracker | 0.3 to 1.2 cores, and 2.1 in the 5 s after the model was published; 570 MB |
 | the seed | 1.1 cores, 208 MB, and 3,997 neighbours from 195 s on |
 | a chatter in a turn; a donor; an idle chatter | 0.04 cores and 18 MB; 0.006 and 10 MB; 0.001 and 6 MB |
 
@@ -115,8 +115,8 @@ Now a crowd of over 256 is ranked in 16 heats, once in every 40 µs for each req
 | p99 excess, where a perfect swarm with no outage has 102 s | | 161 s |
 | one event with 4,000 requesters, by `BenchmarkBesiegedSeed`: the shortlist alone | 8,600 µs | 36 µs |
 
-The two changes were not run apart. The chatters' machines were 95% busy in both runs. The shortlist's price is that a new request may wait 160 ms to be seen.
-In a simulation of that scenario with 900 chatters, where processors are free, the p99 ratio was 1.033 without it and 1.029 with it, on one seed.
+The two changes were not run apart. The chatters' machines were about 90% busy in both runs. The shortlist's price is that a new request may wait 160 ms to be seen.
+In a simulation of that scenario with 900 chatters, where processors are free, the p99 ratio on two seeds was 1.033 and 1.013 without it, and 1.029 and 1.012 with it.
 
 We did not keep a sorted queue, because each batch changes the rank of everyone who asks for the same chunks, which in a launch is everyone. Merely resting after a ranking that found the link full would still cost two rankings for each batch.
 
@@ -125,13 +125,19 @@ We did not keep a sorted queue, because each batch changes the rank of everyone 
 The same crowd ran with `-weightless` and a seed of 10 Mbit/s, at 11b1f86f. All 12,000 replies were right, and the last came at 177 s. **The run is void** for its times, since the chatters' machines were overloaded.
 The seed took 2 cores and 620 MB for 4,000 QUIC connections, and held its lock 47% of the time.
 
-## Killing the seed while it is the only source
+## What failed
 
-SECOND
+**A second run of the target never began.** It was to kill the seed at 120 s, while that is the only source, and to try the shortlist at full size. Neither has been done.
+Each machine started it as soon as its own part of the first run had ended, and all then waited in silence for eleven minutes, on 368 cores. We infer that some had connected to a machine that was still ending the first run, on the same port.
+The first meeting now has a time limit. Look at a run's first lines before you leave it.
+
+**The load test cannot offer 7,100 calls a second on one machine.** With that rate (48879465) on 32 cores, lookups' p99 passed a second at about 14,000 peers, or 4,300 calls a second, and the run fell apart.
+Whole processes of the crowd then missed their reports, so we take it that they, which make both ends of every handshake, ran out of CPU before the trackers did. We did not measure that, nor run the old rate on that machine.
+The rate is back at 1,070. The real peers are the better evidence: at 13,200 dials a second, direct ones included, the busiest tracker used one core.
 
 ## What stands in the way
 
-- **Queues and last chunks** are nine tenths of the typical excess, while three quarters of the uplinks are unused. That is the scheduler's problem, and not the servers'.
+- **Queues and last chunks** are nine tenths of the typical excess, while two thirds of the uplinks are unused. That is the scheduler's problem, and not the servers'.
 - **The seed's next limit** is `uplink.admit`, which visits every connection that is writing at each event. It took two thirds of the lock's time in the run with QUIC. Tiny chunks make reservations lapse early, so real ones may not show it.
-- **With no tracker at all,** the crowd of 6,000 went on at half its rate. Stand-ins' connections displaced two thirds of the seed's neighbours, and the roll call had each donor dial 15 times a second, long before it may copy anything. We did not find out which costs more.
+- **With no tracker at all,** the crowd of 6,000 went on at half its rate. The seed lost two thirds of its neighbours, and each donor dialled 15 times a second. We suspect stand-ins' connections, and the roll call, which begins long before it may copy anything.
 - **A clean p99** needs about twice the cores. Real slices at this size would move 190 TB.

@@ -3,10 +3,12 @@
 //	fleet play -scenario FILE -machines HOST:PORT,... -nth N -data DIR -out DIR    on each machine, as root
 //	fleet judge -out DIR RECORD...                                                  anywhere, on all the machines' records
 //
-// Give every machine the same flags but -nth, and start them in any order. They end together, and each writes a record. The judge
-// needs the scenario at the same path. It checks every reply against a full local copy of the model, prints where the time went,
-// and writes the lab's report and course.txt. It fails if a reply was wrong, a turn failed, a node crashed, or over 1% of the
-// packets were 50 ms late. The machines trust whoever reaches their ports, so keep those on a private network.
+// Give every machine the same flags but -nth, and start them within three minutes, once the last run has ended on all.
+// They end together, and each writes a record.
+//
+// The judge needs the scenario at the same path. It checks every reply against a full local copy of the model, prints where
+// the time went, and writes the lab's report and course.txt. It fails if a reply was wrong, a turn failed, a node crashed, or over
+// 1% of the packets were 50 ms late. The machines trust whoever reaches their ports, so keep those on a private network.
 //
 // The target took 44 machines of 8 cores, and four of 4 for the servers. Put -data in memory, or all nodes share one disk's journal:
 //

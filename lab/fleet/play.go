@@ -30,7 +30,7 @@ import (
 const (
 	// startEvery spaces out a machine's early nodes.
 	startEvery = 25 * time.Millisecond
-	// joinPatience is how long the early nodes may take to join, once all have started.
+	// joinPatience is how long the machines may take to meet, and the early nodes to join once all have started.
 	joinPatience = 3 * time.Minute
 )
 
@@ -126,7 +126,10 @@ func (m *machine) found(ctx context.Context) error {
 		}
 	}
 	word, _ := json.Marshal(ours)
-	words, err := m.party.meet(ctx, string(word))
+	firstMeeting, cancel := context.WithTimeoutCause(ctx, joinPatience,
+		errors.New("some machine has not answered; a run that was still ending may have had its port"))
+	defer cancel()
+	words, err := m.party.meet(firstMeeting, string(word))
 	if err != nil {
 		return err
 	}
