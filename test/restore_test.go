@@ -29,9 +29,14 @@ func (s *swarm) heard(m *machine, role wire.Role) catalog.Catalog {
 
 func TestHostIsEnoughAfterARestore(t *testing.T) {
 	t.Parallel()
-	for _, withSeedsKey := range []bool{true, false} {
-		t.Run(fmt.Sprint("with the seed's key: ", withSeedsKey), func(t *testing.T) {
+	for name, lost := range map[string][]string{
+		"with the seed's key":               {"operator", "seed/library", "tracker/library"},
+		"without it":                        {"operator", "seed", "tracker/library"},
+		"without it, and the tracker knows": {"operator", "seed"},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			withSeedsKey := lost[1] != "seed"
 			s := newReadySwarm(t)
 			s.operator.run("publish", generate(t, 2), "--name", "other", "--no-profile")
 			folder, backup := filepath.Join(s.operator.data, "operator"), t.TempDir()
@@ -45,12 +50,8 @@ func TestHostIsEnoughAfterARestore(t *testing.T) {
 
 			s.seed.kill()
 			s.tracker.kill()
-			lost := []string{"operator", "seed/library", "tracker/library"}
-			if !withSeedsKey {
-				lost[1] = "seed"
-			}
-			for _, name := range lost {
-				check(t, os.RemoveAll(filepath.Join(s.operator.data, name)))
+			for _, part := range lost {
+				check(t, os.RemoveAll(filepath.Join(s.operator.data, part)))
 			}
 			check(t, os.CopyFS(folder, os.DirFS(backup)))
 			host := s.operator.daemon("host")

@@ -145,6 +145,8 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	cfg.Hosting.OnThisMachine = dir.HasNode(wire.Chatter, wire.Donor)
 	cfg.Hosting.Advertised = addr
 	cfg.Listen = withSeedPort(cfg.Listen, addr)
+	// A seed by itself may run from a copy of a folder that is still in use, and its operator should hear that the copy is stale.
+	isHost := cfg.BesideTracker != wire.PeerID{}
 	enlist := func() error {
 		if !slices.Contains(c.Seeds, id) || addr != c.SeedAddrs[id] {
 			replaced := formerly
@@ -156,6 +158,9 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 				replaced = wire.PeerID{}
 				cfg.Log.Warn("this is taken for a second seed, so the first stays listed and trusted; if that is gone, remove it",
 					"command", fmt.Sprintf("kestrel seeds --remove %x", formerly[:]))
+			}
+			if isHost {
+				takeSwarmsCatalog(folder, id, cfg.Log)
 			}
 			err = folder.ListSeed(id, replaced, advertise)
 			if errors.Is(err, publish.ErrBehind) {
@@ -186,8 +191,6 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		return nil, err
 	}
 	seed.Go(func(ctx context.Context) { hearWhileShutOut(ctx, dir, seed) })
-	// A seed by itself may run from a copy of a folder that is still in use, and its operator should hear that the copy is stale.
-	isHost := cfg.BesideTracker != wire.PeerID{}
 	if isHost {
 		seed.Go(func(ctx context.Context) { followSwarm(ctx, folder, seed, cfg.Log) })
 	}
@@ -211,9 +214,6 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		// A tracker tells only listed seeds of a conflicting catalogue, and it is the seed that reports a folder as behind.
 		for _, copied := range folder.Copies() {
 			_, _ = seed.Metadata().Offer(copied.Envelope) // A forged one is dropped.
-		}
-		if isHost {
-			takeSwarmsCatalog(folder, seed, cfg.Log)
 		}
 		const retryAfter = 5 * time.Second
 		for err := enlist(); err != nil; err = enlist() {
