@@ -51,11 +51,11 @@ func (o originPolicy) copiesForDonor(w *want) bool {
 	return w.class == wire.ClassRepair || (w.class == wire.ClassExtra && o.download.role == wire.Donor)
 }
 
-// hasOnlyOrigin reports whether a chat, a repair or a pull must count on its origin alone, whoever else claims to have the slice. That is so
+// hasOnlyOrigin reports whether a repair or a pull must count on its origin alone, whoever else claims to have the slice. That is so
 // if it has stalled, and none of those has lately delivered anything. A seed then sends it even while it has new slices to send.
 func (o originPolicy) hasOnlyOrigin(w *want) bool {
 	d := o.download
-	if !w.lastResort || w.class == wire.ClassExtra {
+	if !w.lastResort || w.awaited() || w.class == wire.ClassExtra {
 		return false
 	}
 	delivers := func(n *neighbour) bool {
