@@ -1,7 +1,7 @@
 # Which of the receiver's rules still pay
 
 **Decision.** Ten rules are gone, and one larger window in a crowd replaces the standing asks. 7bb64bf8 is the last commit that has them. With [one forecast](one-forecast.md), that removed
-20 tunable numbers and 550 lines. The aim of 220 numbers is missed: there are 251. This stands.
+24 tunable numbers and 530 lines. The aim of 220 numbers is missed: 9c0b2a4f has 251. This stands.
 
 ## The trials
 
@@ -15,7 +15,7 @@ All are simulated, with no profile. Each figure is the change in p99 / mean exce
 | without | night, % | flat | quiet | drawn | |
 |---|--:|--:|--:|--:|---|
 | smaller batches in a reply; waits for our own uploads, for a load and for a source that was silent | 0 / −2 | +1 / 0 | +3 / +3 | −1 / 0 | removed, but for the load |
-| early slices | −6 / 0 | 0 / 0 | +4 / +1 | −2 / 0 | removed |
+| early slices | −6 / 0 | 0 / 0 | +4 / +1 | −2 / −1 | removed |
 | free dials of idle holders; scouts | −4 / −1 | 0 / 0 | −4 / −4 | −1 / 0 | the dials removed. Without scouts, a fill could not find what no neighbour has. |
 | a held-up prompt's price; no unsure guess on a full downlink | −2 / −1 | −1 / +1 | +5 / 0 | 0 / +1 | the price removed |
 | a late chat's claim on every source; a stop's cost by the downlink; two exceptions for slices with few sources; asking an origin for all that only it has | +1 / 0 | −1 / +1 | +2 / 0 | −2 / −2 | all but the last removed |
