@@ -54,6 +54,6 @@ Pulls on fast links are unchanged: the medians of three at e4034fa7 and 9c0b2a4f
 | a source's share of the downlink by what it owes, as [the grants](downlink-grants.md) have it | `flat-half` on packets, two seeds: 22.5 / 11.0 against 24.8 / 11.0; 2% worse in simulation. Not kept. |
 | moves that must gain three times as much; half as many guesses in flight | `stops` on packets 8.3 / 6.5, and with both 8.7 / 7.4, against 8.1 / 6.3 |
 | penalizing a source only if its batch is overdue | Thirty silent neighbours kept a chat from the seed, in one of the liars' stories. Losing the last ask is now what counts, since that resets the silence. The story then failed again at another price: their claimed uplinks made the seed seem needless. |
-| counting no uplink of a source that has failed twice (6aaab5e9) | It mends that, but in a crowd honest sources fail too. A fifth of `launch-night` had a p99 of 28, 40 and 48 s, against 20 to 30. Now such an uplink is left out only while the chat gets nothing. |
+| counting no uplink of a source that has failed twice (6aaab5e9) | It fixes that, but in a crowd honest sources fail too. So such an uplink is left out only while the chat gets nothing. |
 
 We did not build one thing that might halve the remaining duplicates. A receiver sees a message's header a chunk's time before its end, and so could know which chunks are under way.
