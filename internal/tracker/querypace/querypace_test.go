@@ -48,16 +48,22 @@ func crowd(p *querypace.Pacer, peers int, flood bool) (bytesPerS []float64) {
 }
 
 func TestAnswersTakeTheSameSmallShareWhateverTheCrowd(t *testing.T) {
-	for _, peers := range []int{40, 200, 1000} {
+	for _, c := range []struct {
+		peers  int
+		uplink int64
+		most   float64
+	}{
+		{40, uplink, 0.01}, {200, uplink, 0.01}, {1000, 4 * uplink, 0.01},
+		{1000, uplink, 0.04}, // For less, they would need pauses of over wire.MaxPause.
+	} {
 		var p querypace.Pacer
-		const uplink = 4 * uplink // On less, a thousand peers would need pauses of over wire.MaxPause.
-		p.SetUplink(uplink, 1)
+		p.SetUplink(c.uplink, 1)
 		total := 0.0
-		for _, bytesPerS := range crowd(&p, peers, false) {
+		for _, bytesPerS := range crowd(&p, c.peers, false) {
 			total += bytesPerS
 		}
-		if share := total / uplink; share < 0.0075 || share > 0.01 {
-			t.Errorf("the answers to %d peers take %.3f of the uplink", peers, share)
+		if share := total / float64(c.uplink); share < 0.0075 || share > c.most {
+			t.Errorf("the answers to %d peers take %.4f of %d bytes a second", c.peers, share, c.uplink)
 		}
 	}
 }
