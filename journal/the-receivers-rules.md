@@ -27,6 +27,16 @@ All are simulated, with no profile. Each figure is the change in p99 / mean exce
 
 The base itself is 6% worse than e4034fa7 in *night*'s mean, which the larger window wins back. The whole `launch-night` was not run, and early slices were [built for that](the-peak.md).
 
+**A change to the simulator moved *night*.** 216845dc serves a batch that overtakes strictly first, as the real pacer does. All figures above are from before it. These are p99s on seeds 101 to 103.
+
+| | the earlier simulator | since 216845dc |
+|---|---|---|
+| e4034fa7 | 20, 29, 27 | |
+| 873dce94's scheduler | 25, 25, 31 | 40, 31, 34 |
+| the same without 05f17ed1 | 24, 28, 27 | 34, 55, 41 |
+
+Seed 102 gives either about 30 or about 60. We blamed `TurnPrice` first, and c19cc92d's message says so wrongly. Overtaking may cost the front of a launch more than we thought, and `OvertakeS` should be tried again.
+
 ## Wrong guesses
 
 - **That random halves of 30 rules would rank them in four minutes.** With 119 mirrored pairs, each effect was good only to 2%, and one interaction swamped the rest: standing asks and the room for held asks do the same job,
