@@ -53,6 +53,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [rules-that-stopped-paying](rules-that-stopped-paying.md): Five of the scheduler's rules stopped paying.
 - [pushing-a-model](pushing-a-model.md): Pushing a new model gains in a large flat crowd, and loses elsewhere.
 - [one-forecast](one-forecast.md): One forecast of each source.
+- [the-gap-in-flat-machines](the-gap-in-flat-machines.md): Where `flat-machines` loses its time.
+- [the-receivers-rules](the-receivers-rules.md): Which of the receiver's rules still pay.
 
 ## The network
 
@@ -146,6 +148,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [which-side-of-a-fork-is-stale](which-side-of-a-fork-is-stale.md): Which side of a fork is the stale one.
 - [a-stolen-key-is-judged-by-name](a-stolen-key-is-judged-by-name.md): A stolen key is judged by its name, and not by its epoch.
 - [catalogue-as-records](catalogue-as-records.md): Should the catalogue be a set of signed records?
+- [a-large-catalogue](a-large-catalogue.md): A catalogue of thousands of models.
+- [sharing-the-operators-work](sharing-the-operators-work.md): Restores, publishers and successors.
 
 ## A volunteer's machine
 
@@ -225,6 +229,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [virtual-links](virtual-links.md): Virtual links.
 - [swarms-of-every-kind](swarms-of-every-kind.md): Swarms drawn from all that a scenario can say.
 - [real-peers-at-the-target](real-peers-at-the-target.md): Real peers at the target's size.
+- [where-the-time-goes](where-the-time-goes.md): Where the time goes.
 
 ## Testing
 
