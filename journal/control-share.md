@@ -67,16 +67,19 @@ Those runs gave answers 4% and refusals 2%, and their harness was not kept. On k
 `scenarios/slow-host.yaml` repeats that trial, with the tracker's packets in the seed's queue. We suspected that the seed reported a guessed 50 Mbit/s. **That was wrong:** it reported 7 to 10 Mbit/s and a full load throughout.
 The tracker was over its share because a newcomer's first three answers come before any pause, and because nothing is paced until the seed's first report.
 
-These are the weights that the seed's exchange sent, in percent of its link, with seed 1. Each row adds to the one above.
+These are the weights that the seed's exchange sent, in percent of its link. "Afterwards" ends when nothing more is asked of the seed, and the whole run with the last chat. Each row adds to the one above.
 
-| | in the 40 s of arrivals | afterwards | the whole run | p99 excess |
-|---|--:|--:|--:|--:|
-| e4034fa7 | 75 | 87 | 81 | 70.9 s |
-| [whole packets](thin-uplinks.md), and answers at 2% | 78 | 88 | 82.7 | 68.3 |
-| answers and refusals at 1%, and [steady queues](steady-queues.md) | 79 | 91 | 84.8 | 67.7 |
-| lists of neighbours cut to 16 while answers are over their share, and less saved up: seeds 7401 to 7403 | 81, 81, 81 | 93, 87, 90 | 86.6, 83.9, 84.9 | 64.8, 65.6, 65.3 |
+| | seeds | in the 40 s of arrivals | afterwards | the whole run | p99 excess, s |
+|---|--:|--:|--:|--:|--:|
+| e4034fa7 | 1 | 75 | 87 | 80 | 71 |
+| [whole packets](thin-uplinks.md), and answers at 2% | 1 | 77 | 89 | 82 | 68 |
+| answers and refusals at 1%, and [steady queues](steady-queues.md) | 1 | 78 | 92 | 84 | 68 |
+| lists of neighbours cut to 16 while answers are over their share, and less saved up | 7401 to 7403 | 79, 81, 79 | 93, 87, 90 | 85, 83, 84 | 66, 65, 65 |
+| the scheduler of 4670e9db, and half the replies to idle peers' probes | 7411 to 7413 | 82, 81, 79 | 92, 92, 92 | 82, 83, 82 | 72, 75, 73 |
 
-No chat failed, and fewer lookups did not lengthen them. The second seed has nothing asked of it for 1.3 s near the end. `links.csv` gives figures about 2 points higher, since it counts QUIC's headers and repeats as weights.
+No chat failed. **Over the whole run the aim of 85% is missed.** In the last row the seed is idle for 3 to 5 s near the end, when it has sent the model 1.3 times and the chatters finish from each other. Up to then it has sent 86, 86 and 85%.
+ROW5
+`links.csv` gives figures about 2 points higher, since it counts QUIC's headers and repeats as weights.
 
 **While ten chatters arrive a second, 85% is out of reach.** The manifest and the catalogue take 4.5% of the link, handshakes 3%, first answers 3%, and the steady shares with their acknowledgements 6%. Only the first could be moved, by having peers serve the manifest.
 

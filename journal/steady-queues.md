@@ -28,6 +28,23 @@ These are 16 chatters and 4 donors on the links of `flat-half`, who arrive withi
 A lower target costs the uplinks nothing that we could measure: they carried the same share of their rate at 6 ms as at 10. On the downlink it slows a reply's stops, which need their sources to begin at once.
 The mean excess of `stops` was 10.1, 9.4 and 9.1 s before, and is 10.6, 8.9 and 8.6. With the sixth row it was 11.3 and 10.1. Its added delay fell from 34 to 42 ms to 23 to 27.
 
+## Other measurements
+
+`flat-half` on virtual packets went from 44 to 23 ms with seed 171 and the sixth row, and has 24 ms with seed 7421 as it ships.
+
+`make household` ran once on kernel links, on a busy host. Beside a call, the added delay was 8 to 10 ms at p50 in either direction, and 25 with both full. With [no wait at the start](when-a-catalogue-is-confirmed.md#a-tracker-that-has-long-been-unable-to-confirm), these bars were still missed.
+
+| trial | got | bar | |
+|---|--:|--:|---|
+| `up-idle-fast`, `gigabit-down`, Mbit/s | 448, 881 | 450, 900 | The first two seconds go to the dial and the ramp. From then on they carry 480 and 930. |
+| `up-rival`, `up-rival-shallow`, the housemate's Mbit/s | 15.1, 10.8 | 16 | Its rate climbs throughout. With the shallow link to itself it got only 9.7. |
+| `slice-punched`, s | 7.0 | 3 | No byte came for 4 s, at 2% loss. We did not find why. |
+GIGUP
+By `scripts/fast-links.sh one`, the medians of five were 3.5 Gbit/s both before and after, on the same CPU. One round of `no-tcp` gave 0.64 and 0.68.
+
+**A queue that stands is partly hidden.** In one run of 8 chatters the uplinks kept 11 ms instead of 6, and p95 was 34 ms. The likely cause is that the old swings emptied the queues, and so showed each peer's shortest round trip.
+Now only the dips do, and two peers seldom dip together. Dips at the same moment of the clock are the thing to try.
+
 ## A flood of losses
 
 Two of the governor's tests failed with any change at all, and showed real faults. When a link is far slower than the governor thinks, the repeats of lost packets are charged at the lowest rates.

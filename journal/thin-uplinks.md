@@ -41,3 +41,5 @@ So nothing is delayed while the end of a message waits for a missing packet, nor
 - **Half the probes** would gain 1.7% at 2.5 Mbit/s and 0.2% of a crowd's supply, but a growing queue would be seen 60 ms later. Not built.
 - **CPU.** These changes save 4%. Of a chatter's CPU on virtual packets, the library's connections take 43%, spread so evenly that no function has over 4%. Hashing takes 7%, copying 7% and allocation 11%. The governor and the scheduler take 3% each.
   Only fewer packets would change that. A chatter's live heap is under 10 MB there, and a third of what it allocated was one copy of each burst, which now comes from a pool.
+- **TCP alone, at 0.5% loss at each end,** gave 14 Mbit/s from ten senders on kernel links, whose TCP is Cubic. That is Cubic's own limit, so only BBR or more connections would raise it.
+- **The plain clock of `unpaced.go` stays.** Relayed connections and those within one machine need it, and not only emulated links.
