@@ -78,7 +78,7 @@ These are the weights that the seed's exchange sent, in percent of its link. "Af
 | the scheduler of 4670e9db, and half the replies to idle peers' probes | 7411 to 7413 | 82, 81, 79 | 92, 92, 92 | 82, 83, 82 | 72, 75, 73 |
 
 No chat failed. **Over the whole run the aim of 85% is missed.** In the last row the seed is idle for 3 to 5 s near the end, when it has sent the model 1.3 times and the chatters finish from each other. Up to then it has sent 86, 86 and 85%.
-ROW5
+That row's longer waits do not come from the replies: with the old share, seed 7411 gave 73 s. We did not find which change to the scheduler, if any, causes them.
 `links.csv` gives figures about 2 points higher, since it counts QUIC's headers and repeats as weights.
 
 **While ten chatters arrive a second, 85% is out of reach.** The manifest and the catalogue take 4.5% of the link, handshakes 3%, first answers 3%, and the steady shares with their acknowledgements 6%. Only the first could be moved, by having peers serve the manifest.

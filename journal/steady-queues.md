@@ -30,7 +30,7 @@ The mean excess of `stops` was 10.1, 9.4 and 9.1 s before, and is 10.6, 8.9 and 
 
 ## Other measurements
 
-`flat-half` on virtual packets went from 44 to 23 ms with seed 171 and the sixth row, and has 24 ms with seed 7421 as it ships.
+`flat-half` on virtual packets went from 44 to 23 ms with seed 171 and the sixth row, and has 27 ms with seed 7421 as it ships.
 
 `make household` ran once on kernel links, on a busy host. Beside a call, the added delay was 8 to 10 ms at p50 in either direction, and 25 with both full. With [no wait at the start](when-a-catalogue-is-confirmed.md#a-tracker-that-has-long-been-unable-to-confirm), these bars were still missed.
 
@@ -39,7 +39,8 @@ The mean excess of `stops` was 10.1, 9.4 and 9.1 s before, and is 10.6, 8.9 and 
 | `up-idle-fast`, `gigabit-down`, Mbit/s | 448, 881 | 450, 900 | The first two seconds go to the dial and the ramp. From then on they carry 480 and 930. |
 | `up-rival`, `up-rival-shallow`, the housemate's Mbit/s | 15.1, 10.8 | 16 | Its rate climbs throughout. With the shallow link to itself it got only 9.7. |
 | `slice-punched`, s | 7.0 | 3 | No byte came for 4 s, at 2% loss. We did not find why. |
-GIGUP
+| `gigabit-up`, Mbit/s | 510 | 900 | The host was short of CPU. In later runs e4034fa7 held 550 and 925, and this version 840, so a loss here is neither shown nor ruled out. |
+
 By `scripts/fast-links.sh one`, the medians of five were 3.5 Gbit/s both before and after, on the same CPU. One round of `no-tcp` gave 0.64 and 0.68.
 
 **A queue that stands is partly hidden.** In one run of 8 chatters the uplinks kept 11 ms instead of 6, and p95 was 34 ms. The likely cause is that the old swings emptied the queues, and so showed each peer's shortest round trip.
@@ -55,4 +56,6 @@ Two of the governor's tests failed with any change at all, and showed real fault
 ## What failed
 
 - **Reserving only three quarters of each connection's rate,** so that more write at once. A fast uplink's wire is 95 to 96% full, because its writers' windows close now and then. This gained under 1% there, and the mean excess rose by 0.3 and 1.1 s.
+- **Lowering the capacity at any queue over half the target.** Jitter looks like such a queue. With 8 ms of it, the governor's test link carried 33 Mbit/s of 40. Now only a queue over the target lowers it, which gives 38.8, against 39.7 with the old target.
+  The two crowds above then had 28.5 and 27.6 ms at p95, with a later scheduler.
 - **Letting the headroom decay while the link is not full.** After a route change a distant node then took 4 s to regain its rate.

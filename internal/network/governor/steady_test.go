@@ -47,3 +47,13 @@ func TestAcknowledgementsAreDelayedOnlyWhereTheyCompeteWithUploads(t *testing.T)
 		})
 	}
 }
+
+func TestJitterDoesNotWearTheCapacityDown(t *testing.T) {
+	w := newWorld(t)
+	home := w.node(Polite, 100, 40)
+	home.up.jitter = 8 * ms
+	ends := w.peers(home, 4, 200, 200)
+	upload(ends)
+	w.run(5 * s)
+	w.expectFullAndShort(15*s, home.up, others(ends), 37)
+}
