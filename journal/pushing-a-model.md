@@ -2,6 +2,7 @@
 
 **Decision.** The seed does not push a new model, and a late reply's stops get no special treatment. Both were built. Together they take a third off the slowest turns of a large simulated crowd with flat routing.
 But they gained nothing on packets at the sizes that we could run, nearly doubled the front of `launch-night`, and let lying donors do more harm. This stands until those three are answered.
+[A later design](first-copies.md) gains as much with no new protocol.
 
 The code and its tests are in the history, as 06647855 and the two commits before it. They need `goingRateS` and `outbids` restored. They add 390 lines and four tunable numbers.
 
