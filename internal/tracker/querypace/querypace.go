@@ -19,6 +19,7 @@ const (
 	// idleShare is the share that answers get of the uplink that the seed leaves unused.
 	idleShare = 0.5
 	// The answers may save up burstTime's worth of their rate, and at least burstBytes, so that a few chats never have to pause.
+	// On a very slow link, those bytes are limited to what it carries in half a second.
 	burstTime  = 10 * time.Second
 	burstBytes = 64 << 10
 	// activeFor is how long a network keeps its equal share after its pause has ended.
@@ -30,7 +31,8 @@ const (
 // A Pacer works out the pauses. The zero value asks for none. It is not safe for concurrent use.
 type Pacer struct {
 	// bytesPerS is the rate that all answers together may have, or zero for no limit.
-	bytesPerS float64
+	bytesPerS  float64
+	burstBytes int
 	// paidAt is when that rate will have made up for all the answers so far.
 	paidAt time.Time
 	// paidAtByNetwork is the same for each active network's answers, at an equal share of the rate.
@@ -43,6 +45,7 @@ type Pacer struct {
 // SetUplink takes the uplink of the seed that shares the link, and the share of it that is in use. Zero means no limit.
 func (p *Pacer) SetUplink(bytesPerS int64, load float64) {
 	p.bytesPerS = float64(bytesPerS) * (busyShare + idleShare*(1-load))
+	p.burstBytes = int(min(burstBytes, bytesPerS/2))
 }
 
 // Sources sets the pause in an answer that is about to be sent to a network, and returns the answer. While the answers are over
@@ -73,7 +76,7 @@ func (p *Pacer) charge(answer wire.Message, to netip.Prefix, now time.Time) (pau
 	p.encoded = wire.Append(p.encoded[:0], answer)
 	takes := p.timeFor(len(p.encoded) + packetBytes)
 
-	burst := max(burstTime, p.timeFor(burstBytes))
+	burst := max(burstTime, p.timeFor(p.burstBytes))
 	debt := min(max(p.paidAt.Sub(now), -burst)+takes, wire.MaxPause)
 	p.paidAt = now.Add(debt)
 
