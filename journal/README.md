@@ -55,6 +55,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [one-forecast](one-forecast.md): One forecast of each source.
 - [the-gap-in-flat-machines](the-gap-in-flat-machines.md): Where `flat-machines` loses its time.
 - [the-receivers-rules](the-receivers-rules.md): Which of the receiver's rules still pay.
+- [first-copies](first-copies.md): The order of a seed's first copies.
 
 ## The network
 
@@ -230,6 +231,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [swarms-of-every-kind](swarms-of-every-kind.md): Swarms drawn from all that a scenario can say.
 - [real-peers-at-the-target](real-peers-at-the-target.md): Real peers at the target's size.
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes.
+- [drafts-in-the-lab](drafts-in-the-lab.md): Drafts in the simulation.
 
 ## Testing
 
