@@ -287,7 +287,7 @@ def old_folders(commit):
     shutil.rmtree(op.dir)
     shutil.copytree(backup, op.dir)
     op.start()
-    need(lambda: "behind the swarm" in str(op.http("/healthz")[1]), 70, "the restored server to say that it is behind")
+    need(lambda: signed(op) == decided, 70, "the restored server to take the swarm's changes")
     op.do("catch-up", "--dry-run")
     done = op.do("catch-up", "--root", root)
     if "rotate-key" in done.stdout + done.stderr:
