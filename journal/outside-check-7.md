@@ -11,6 +11,7 @@ Each began on 56a64e4b, and was upgraded node by node. Users paused for 1 to 1.5
 |---|---|---|---|
 | `make check`'s, seed 8111, no donor trusted; asked for 1,200 turns and 200 faults | 7d1f4cc4 | 18,072, 663 | Passed, in 19 minutes. The last repair took 11 s of 30. Three `leave`s refused while no anchor was up, as they must. |
 | seed 8112, enrolled, not thorough; 1,000 and 150 | 8e0b7586 | 8,309, 545 | Passed, in 10 minutes. The last repair took 14 s of 30. |
+| seed 8115, no donor trusted, not thorough; 12 donors, 10 chatters; 800 and 120 | acbc9f4d | 6,986, 433 | Passed, in 11 minutes. The last repair took 11 s of 30. |
 
 ## What the product got wrong
 
