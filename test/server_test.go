@@ -282,3 +282,22 @@ func TestASuccessorTakesOverASwarmWhoseServerIsGone(t *testing.T) {
 		t.Errorf("a member that has joined again has version %d", c.Version)
 	}
 }
+
+func TestASuccessorThatWasAwayKeepsTheBansThatItMissed(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	heir := newMachine(t)
+	heir.run("join", s.invite.String())
+	s.operator.run("successor", strings.TrimSpace(heir.run("successor")))
+	heir.run("list")
+	s.operator.run("ban", "198.51.100.0/24")
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+
+	heir.run("successor", "--take-over", addr)
+	heir.daemon("host")
+	eventually(t, "the new tracker has the catalogue", func() bool { return s.heard(heir, wire.Tracker).Version > 0 })
+	if banned := s.heard(heir, wire.Tracker).BannedNetworks; len(banned) != 1 {
+		t.Errorf("the successor bans %v", banned)
+	}
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 )
@@ -38,7 +40,7 @@ successor has signed and the operator's folder lacks.`,
 				return errors.New("give either a successor's key, or --remove, or --take-over")
 			}
 			if len(args) == 0 && !remove {
-				return actAsSuccessor(env, takeOver)
+				return actAsSuccessor(cmd.Context(), env, takeOver)
 			}
 			var key catalog.Key
 			if !remove {
@@ -71,7 +73,7 @@ successor has signed and the operator's folder lacks.`,
 }
 
 // actAsSuccessor prints this machine's key, or takes the swarm over if it is given an address.
-func actAsSuccessor(env *environment, address string) error {
+func actAsSuccessor(ctx context.Context, env *environment, address string) error {
 	if _, c, err := operatorsCatalog(env); err == nil && address == "" {
 		return env.report(map[string]catalog.Key{"successor": c.Successor}, func(w io.Writer) {
 			if c.Successor == (catalog.Key{}) {
@@ -99,6 +101,14 @@ func actAsSuccessor(env *environment, address string) error {
 	}
 	if address, err = hosting.WithPort(address); err != nil {
 		return err
+	}
+	// Listing the models saves the swarm's newest catalogue. To begin from an older one would undo its bans and withdrawals.
+	err = withChatter(ctx, env, func(c control.Chatter) error {
+		_, err := c.List(ctx)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("cannot ask the swarm for its newest catalogue: %w", err)
 	}
 	folder, err := hosting.TakeOver(env.dir, joined, key, address)
 	if err != nil {
