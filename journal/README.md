@@ -245,6 +245,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [rare-failures](rare-failures.md): Tests that fail once in a while.
 - [outside-check-5](outside-check-5.md): The promises, checked from outside after the redesigns, with the runs that failed.
 - [outside-check-6](outside-check-6.md): The promises, checked from outside after 56a64e4b.
+- [outside-check-7](outside-check-7.md): The promises, checked from outside after e4034fa7.
 
 ## The code and its releases
 

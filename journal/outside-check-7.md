@@ -45,6 +45,8 @@ These used real programs on loopback, on 7d1f4cc4 unless another commit is named
 | pictures | Two pictures and four turns, with every file damaged and a kill between. | Equal to `serve --file`'s, and offline to `run --file`'s. |
 
 **A successor whose catalogue is stale starts a fork.** `--take-over` asks no tracker, even one that is up. Donors rightly refuse the result, but newcomers got a withdrawn model, with a note that no tracker had confirmed it.
-`catch-up` found nothing to do until a donor joined with the new invite, and then it mended the swarm. This is not fixed.
+`catch-up` found nothing to do until a donor joined with the new invite, and then it mended the swarm. `--take-over` now asks the swarm first. If nobody answers, it still begins from what the machine has.
+
+**Of the scripts of fixed bugs, `disk/large-donor-memory` failed,** at 74da0bc8 on 13 cores. The donor crashed under its limit of 200 MB, which it had kept to on two cores. We suspect memory that grows with the threads, and have not looked.
 
 **Not checked:** a GPU; a catalogue of thousands of models; a publisher with a changed program; a real drive without permissions; and punching through symmetric NAT. The scheduler and the transport had only the storms' general checks.

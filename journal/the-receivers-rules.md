@@ -1,7 +1,7 @@
 # Which of the receiver's rules still pay
 
-**Decision.** Ten rules are gone, and one larger window in a crowd replaces the standing asks. 7bb64bf8 is the last commit that has them. With [one forecast](one-forecast.md), that removed
-24 tunable numbers and 530 lines. The aim of 220 numbers is missed: 9c0b2a4f has 251. This stands.
+**Decision, which was undone.** Ten rules went, and one larger window in a crowd replaced the standing asks. With [one forecast](one-forecast.md), that removed 24 tunable numbers and 530 lines; f8112311 has the result.
+But every swarm below is small, and [the whole target got two fifths slower](where-the-time-goes.md#what-only-the-full-size-showed). So the rules are back, with the former `TurnPrice`. We have not found which of them a large crowd needs.
 
 ## The trials
 

@@ -1,5 +1,82 @@
 # Where the time goes
 
-## The question for a machine of its own
+**Decision.** Work on two things next: the order of a launch's first copies, and which peers a chat is connected to. Judge every change to the scheduler at the target's size too, since small swarms hid a loss of two fifths. This stands.
 
-What is the p99 excess of the whole of `target.yaml`, and where do its slowest chats lose their time? On cores that other work shared, the simulation had carried 95 of its terabytes after 100 minutes. It needs 32 cores to itself.
+`kestrel-lab sim` prints these tables, and `kestrel-lab run` writes them to `phases.txt`. No turn in them was wrong or failed, and each column is one run.
+
+## The main job
+
+The *floor* is the time that a chatter's own downlink needs for the slices that its engine asks for, plus its computing. The *limit* is a perfect swarm: the same nodes, links and arrivals, with no overhead, which serves the latest chat first.
+
+| first chats, in seconds | the target, on real nodes | the target's first 400 s, simulated | `flat-machines`, on virtual packets |
+|---|--:|--:|--:|
+| version; seed | c652f087; 102 | e4034fa7; 8301 | today's scheduler; 8421 |
+| chats | 10,000 | the 847 that ended | 24 |
+| **a typical chat; the limit; the floor** | **375; 334; 309** | **263; 223; 201** | **115; 95; 76** |
+| joined, since its start: half; 90%; last | 0.5; 1.4; 13 | 0.2; 0.2; 0.3 | 0.2; 0.2; 0.2 |
+| the dense weights took | 42; 125; 270 | 26; 42; 53 | 17; 30; 33 |
+| the prompt took | 256; 776; 1,852, from the start | 154; 214; 280 | 61; 119; 138 |
+| the reply took | | 74; 115; 162 | 27; 45; 60 |
+| the whole chat took | 375; 1,067; 1,991 | 263; 327; 395 | 115; 174; 213 |
+| the same at the limit | 334; 1,018; 1,393 | 223; 293; 370 | 95; 150; 185 |
+| it ended, on the run's clock | 1,001; 1,771; 3,017 | | 198; 267; 275 |
+| the same at the limit | 948; 1,727; 3,000 | | 175; 247; 250 |
+| **excess: typical; the slowest 1%** | **46; 417** | **51; 185** | **38; 46** |
+| the same at the limit | 18; 55 | 19; 128 | 18; 19 |
+| **the fastest 90% spend:** computing | 0.5% | 0.6% | 3% |
+| receiving at the downlink's full rate | 85.5% | 79% | 66% |
+| waiting for busy sources, or for want of a connection to idle ones | 6.8% | 9% | 25% |
+| waiting for last chunks and round trips | 6.6% | 6% | 5% |
+| waiting for the seed's first copy | 0.1% | 3% | 0.4% |
+| receiving what they do not need, joining, and the disk | 0.5% | 3% | 1% |
+
+[The real nodes' page](real-peers-at-the-target.md) has that run's other phases, its processors and disks, and what was not real. Its excess is over all 20,000 turns. The other two instruments give processors and disks no time.
+A whole chat is within 1.1 to 1.2 times the limit. The excess is 2 to 2.7 times the limit's for a typical chat.
+
+**Why the last were last.**
+
+- *On real nodes, a slower machine.* The 200 slowest turns all ran on one that was short of CPU. On the 34 least loaded machines p99 is 115 s.
+- *In the simulated target, waiting for the seed.* The slowest 1% all have 2.5 Gbit/s, and arrived at 18 s on average. They need only 41 s of their own link, but the model takes 190 s to leave the seed.
+  Of their 195 s of excess, 105 went to that, 27 to busy neighbours while others idled, and 25 to bytes that they did not need. A perfect swarm loses 121 s on them too.
+- *In `flat-machines`, waiting for others.* [Demand equals supply](the-gap-in-flat-machines.md), so everyone queues. The last has the slowest downlink and a large need, and stays through the whole peak.
+
+## The whole target in simulation
+
+**It has not run to its end, and it would not in an hour.** On shared cores it carried 96 of about 190 TB in 100 minutes. So the question for a machine of its own was what the target's p99 is, and where its slowest chats lose their time.
+There it carried 30 to 35 GB a second, on about ten of 32 cores, beside two other runs. We stop it at 400 s instead, and take the 200th worst turn, which is the p99 of 20,000. That is a lower bound, since open and later turns may yet pass it.
+In the long run, the open turns' lateness at p99 stayed under 52 s from 400 to 840 s.
+
+## What only the full size showed
+
+[Ten rules](the-receivers-rules.md) had cost nothing when they were left out of 132 small swarms. These are the target's figures, in seconds, for seed 8301.
+
+| | lateness of open turns at 240 s, p99 | the 200th worst turn at 400 s |
+|---|--:|--:|
+| e4034fa7 | 114 | 77 |
+| 11b1f86f: [one forecast](one-forecast.md), and the seed's shortlist | 84 | not known |
+| f8112311: without the ten rules, and with [first copies that overtake](first-copies.md) | 151 | 109 |
+| the same, without the simulator's strict overtaking (216845dc) | 149 | stopped |
+| 723093cb: f8112311 with first copies in the layers' order, which had a fault | over 200 by 300 s | stopped |
+| **today's scheduler:** f8112311 with the ten rules again | not yet known | not known  |
+
+Without the rules, the fastest 90% lost 58 s in their replies and not 32, and 36 s to the wrong neighbours and not 16. Donors fetched half as much for others, and chats dialled less. So we suspect the free dials of idle holders.
+
+- **500 chatters did not show it.** On half of `release-night` to 330 s, the tenth worst turn was 116 s at e4034fa7, 122 without the rules, and 133 with them and the other changes. That is within the luck of one seed.
+- **We first blamed the simulator,** whose overtaking had doubled a small `launch-night`. The fourth row refutes that.
+- **Nor did we see it at 180 s,** when all versions were within 5 s of each other. They part only once the model has left the seed, and the first chats should catch up.
+
+On virtual packets, `flat-machines` with seed 8421 gave these p99 and mean excesses. Each row adds to the one above.
+
+| | excess, s | delay added to a home's link at p95, ms |
+|---|--:|--:|
+| e4034fa7 | 56.9; 26.3 | 41 |
+| [the leaner transport](thin-uplinks.md), [steady queues](steady-queues.md), and first copies that overtake | 51.7; 24.4 | 27 |
+| **one forecast,** which is today's scheduler | **46.2; 23.5** | 26 |
+| without the ten rules | 46.4; 24.5 | 27 |
+| that, with the deaths of `flat-outage` | 54.9; 28.3 | 26 |
+
+## What stands in the way
+
+- **The seed's 190 s.** No order can shorten them, but [a better one](first-copies.md) took a fifth to a third off the slowest turns of 500 simulated chatters. It has not shown on packets.
+- **Idle uplinks behind NAT.** At the simulated peak, fast uplinks that can be dialled carry 93% needed bytes. Those behind NAT are 63% of all capacity, and carry 68%. [Punching symmetric NAT](punching-symmetric-nat.md) is measured, and not built.
+- **The instruments.** The target's front takes a quarter of an hour to simulate, and uses a third of the cores. A crowd that is large enough to show these effects has not run on packets with the governor.
