@@ -31,7 +31,7 @@ The *floor* is the time that a chatter's own downlink needs for the slices that 
 | receiving what they do not need, joining, and the disk | 0.5% | 3% | 1% |
 
 [The real nodes' page](real-peers-at-the-target.md) has that run's other phases, its processors and disks, and what was not real. Its excess is over all 20,000 turns. The other two instruments give processors and disks no time.
-A whole chat is within 1.1 to 1.2 times the limit. The excess is 2 to 2.7 times the limit's for a typical chat.
+A whole chat is within 1.1 to 1.2 times the limit. A typical chat's excess is 2 to 2.7 times the limit's.
 
 **Why the last were last.**
 
@@ -53,11 +53,13 @@ In the long run, the open turns' lateness at p99 stayed under 52 s from 400 to 8
 | | lateness of open turns at 240 s, p99 | the 200th worst turn at 400 s |
 |---|--:|--:|
 | e4034fa7 | 114 | 77 |
-| 11b1f86f: [one forecast](one-forecast.md), and the seed's shortlist | 84 | not known |
+| 11b1f86f: [one forecast](one-forecast.md), and the seed's shortlist | 84 | 71 |
 | f8112311: without the ten rules, and with [first copies that overtake](first-copies.md) | 151 | 109 |
 | the same, without the simulator's strict overtaking (216845dc) | 149 | stopped |
 | 723093cb: f8112311 with first copies in the layers' order, which had a fault | over 200 by 300 s | stopped |
-| **today's scheduler:** f8112311 with the ten rules again | not yet known | not known  |
+| **today's scheduler:** f8112311 with the ten rules again | 115 | 78 |
+
+The mean excess so far was 19 s at e4034fa7, 24 with one forecast and 26 without the rules. So one forecast trades the typical turn for the slowest, and first copies that overtake, or the simulator's overtaking, may give its gain back.
 
 Without the rules, the fastest 90% lost 58 s in their replies and not 32, and 36 s to the wrong neighbours and not 16. Donors fetched half as much for others, and chats dialled less. So we suspect the free dials of idle holders.
 
@@ -74,6 +76,31 @@ On virtual packets, `flat-machines` with seed 8421 gave these p99 and mean exces
 | **one forecast,** which is today's scheduler | **46.2; 23.5** | 26 |
 | without the ten rules | 46.4; 24.5 | 27 |
 | that, with the deaths of `flat-outage` | 54.9; 28.3 | 26 |
+
+## On kernel links
+
+723093cb, which lacks the ten rules and has the faulty order of first copies, ran in turn with 56a64e4b on 32 cores. These are p99 and mean excesses for `flat-machines` at scale 1.
+
+| seed | 8401 | 8411 | 8402 | 8412 | 8403 | 8413 |
+|---|--:|--:|--:|--:|--:|--:|
+| 723093cb | 61; 36 | 55; 29 | 45; 26 | 31; 18 | 41; 19 | 68; 26 |
+| 56a64e4b | no figure | 116; 49 | 88; 39 | 73; 31 | 73; 31 | 93; 39 |
+
+The host was busy during 56a64e4b's first two, of which one ran past the scenario's limit. The other four give 0.57 and 0.63. The earlier 0.52 and 0.60 were on other seeds, so **no further gain shows here.** The added delay fell to 24 to 27 ms.
+
+**libtorrent's failure under loss was no fault of ours.** The lab's TCP is Cubic, which gets about 2 Mbit/s a connection at that loss. Given 1,500 s, libtorrent finishes. These are p99 excesses for `flat-half --fraction 0.5`.
+
+| seed | 8311 | 8312 | 8313 |
+|---|--:|--:|--:|
+| **Kestrel,** 723093cb | 22 | 20 | 12 |
+| libtorrent with BBR, in the same benchmark | cut off at 215 s | 93 | 66 |
+| the same, on two shared cores | 101 | 119 | 81 |
+| with Cubic, there | 480 | | |
+| with no loss: Kestrel | 20 | 18 | cut off at 215 s |
+| libtorrent with BBR | cut off | 117 | 75 |
+| with Cubic, on two shared cores | 96 | 99 | 59 |
+
+Kestrel's run that was cut off had one turn still open, where the same seed with loss had ended by 186 s. Its logs were lost, and it may have been a stall. On virtual packets, with today's scheduler, that seed ends within 180 s, with a p99 excess of 10 s.
 
 ## What stands in the way
 
