@@ -1,6 +1,6 @@
 # Capped proofs and taking over
 
-Tested at f0e006ab with `capped-donors-shrink-together.py`, which uses `test/outside/proofs/kit.py`.
+Tested at f0e006ab with `capped-donors-shrink-together.py`, which uses `test/outside/kits/proofs.py`.
 Four trusted donors hold 410 slices, whose web server is down. Caps are 200 kbit/s. Each case ran once, for 40 s. None lost a slice.
 
 | flags | result |

@@ -1,6 +1,6 @@
 """A template has MiniMax M3's tags for reasoning, and also <tool_call>. Its reasoning must be separated, or the reply must fail.
 --control has another tag for calls."""
-from kit import CHATML, Operator, reciter
+from kits.apis import CHATML, Operator, reciter
 from lib import CONTROL, SetUp, main
 
 

@@ -3,7 +3,7 @@
 """In a conversation, a last word is typed and taken back with Ctrl-W. The words before it must be sent. --control has only ASCII."""
 import json
 import time
-from kit import Terminal
+from kits.apis import Terminal
 from lib import CONTROL, KESTREL, ROOT, generate, main, need
 
 CASES = [("Delete it? No", "tomorrow")] if CONTROL else [("Переведи 1000000", "рублей"), ("Budget 2500", "dépensés"), ("Order 1000", "日本語")]

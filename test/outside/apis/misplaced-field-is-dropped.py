@@ -1,6 +1,6 @@
 """Four requests each have a long text in a field that belongs to another kind of block, item or tool. Each must be refused, or have the text in its prompt.
 --control uses the right fields."""
-from kit import Operator, assistant, real_template, reciter, user
+from kits.apis import Operator, assistant, real_template, reciter, user
 from lib import CONTROL, SetUp, main
 
 TEXT = "kestrel " * 250

@@ -1,7 +1,7 @@
 """A request asks for the level of reasoning "max", which three real templates name. It must not get the prompt of "high".
 --control names no level, and has the two templates for which that means "max"."""
 import re
-from kit import Operator, real_template, sentencepiece, tiny, write_gguf
+from kits.apis import Operator, real_template, sentencepiece, tiny, write_gguf
 from lib import CONTROL, ROOT, SetUp, main, need
 
 FAMILIES = dict(glm="GLM-5.2", kimi="Kimi-K3") | ({} if CONTROL else dict(deepseek="DeepSeek-V4-Flash"))

@@ -1,6 +1,6 @@
 """A model reasons in a message to itself, and answers in one to the user, as Muse Spark does. The content must be the answer, or the reply must fail.
 --control has a model that writes only its answer."""
-from kit import Operator, reciter
+from kits.apis import Operator, reciter
 from lib import CONTROL, SetUp, main
 
 TEMPLATE = ("{% for m in messages %}{% if m.reasoning_content %}<|start|>assistant to=self<|message|>{{ m.reasoning_content }}<|eom|>{% endif %}"

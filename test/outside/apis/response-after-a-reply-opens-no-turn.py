@@ -1,6 +1,6 @@
 """The input of a response ends with the assistant's message. The template opens the assistant's turn only after the user's, as DeepSeek V3.1's and V3.2's do.
 The model answers if its turn has been opened, and otherwise writes the user's next message. --control ends the input with the user's."""
-from kit import CONTROL_TOKEN, NORMAL, Operator, assistant, sentencepiece, tiny, user, write_gguf
+from kits.apis import CONTROL_TOKEN, NORMAL, Operator, assistant, sentencepiece, tiny, user, write_gguf
 from lib import CONTROL, ROOT, SetUp, main
 
 TEMPLATE = ("{% for m in messages %}{% if m.role == 'assistant' %}<｜Assistant｜>{{ m.content }}{{ eos_token }}{% else %}<｜User｜>{{ m.content }}{% endif %}{% endfor %}"

@@ -1,7 +1,7 @@
 """A conversation is resumed from a saved context of 300 MB, while other clients count the tokens of a history of 300 short messages. No request may fail.
 --control has no --saved-contexts."""
 import concurrent.futures
-from kit import NORMAL, Operator, assistant, real_template, sentencepiece, tiny, user, write_gguf
+from kits.apis import NORMAL, Operator, assistant, real_template, sentencepiece, tiny, user, write_gguf
 from lib import CONTROL, ROOT, SetUp, main, say
 
 HEADS, LAYERS, ROUNDS = 64, 20, 6

@@ -1,6 +1,6 @@
 """A model writes gpt-oss's markup with a space after each tag, as LLM-jp 4.1 does, and is stopped while it reasons. It has given no answer.
 --control leaves out the space after <|channel|>."""
-from kit import Operator, real_template, reciter, user
+from kits.apis import Operator, real_template, reciter, user
 from lib import CONTROL, SetUp, main
 
 

@@ -1,6 +1,6 @@
 """A synthetic model is asked at temperature 1 with a top_p that leaves only the likeliest token, and with a writer's name. Each must count, or be refused.
 --control has a model that runs on llama.cpp."""
-from kit import Operator, sentencepiece, tiny, user, write_gguf
+from kits.apis import Operator, sentencepiece, tiny, user, write_gguf
 from lib import CONTROL, ROOT, SetUp, generate, main
 
 

@@ -6,7 +6,7 @@ Control: the thief signs nothing."""
 import glob
 import shutil
 from lib import CONTROL, Host, Node, ROOT, last, main, wait
-from kit import await_behind, backup, small, using
+from kits.signing import await_behind, backup, small, using
 
 
 def scenario():

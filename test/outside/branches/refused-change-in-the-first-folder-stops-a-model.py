@@ -5,7 +5,7 @@ a new version on the first machine, and runs a seed there. The server returns an
 Control: the change is a ban."""
 import time
 from lib import CONTROL, Host, Node, last, main, need
-from kit import await_behind, backup, reply_of, small, status
+from kits.signing import await_behind, backup, reply_of, small, status
 
 
 def scenario():

@@ -4,7 +4,7 @@ must get no slice of a version that is published afterwards.
 
 Control: the trackers stay up."""
 from lib import CONTROL, Host, Node, last, main, need, wait
-from kit import least, small, using
+from kits.signing import least, small, using
 
 
 def scenario():

@@ -1,6 +1,6 @@
 """An operator sets a limit by a variable, in a form that cannot be read. `publish URL` must not take that for no limit.
 --control writes the same values in config.toml."""
-from kit import Web, small
+from kits.chatter import Web, small
 from lib import CONTROL, Node, main
 
 

@@ -1,7 +1,7 @@
 """A pull fails because a snapshot holds the cache's files. The owner deletes the snapshot, and the pull then works.
 A later pull of a third model must make room by eviction, as usual. Open descriptors stand in for the snapshot. --control leaves them out."""
 import shutil
-from kit import cached, member
+from kits.chatter import cached, member
 from lib import CONTROL, ROOT, Swarm, generate, last, main, tmpfs
 
 

@@ -1,7 +1,7 @@
 """A user once had a private chat with another model, and removed that. Later an ordinary `export --move` is killed while it downloads,
 and a pull of the other model fills the cache. The same command must finish the move. --control leaves --private out of the earlier chat."""
 import os
-from kit import digest, member
+from kits.chatter import digest, member
 from lib import CONTROL, ROOT, SetUp, Swarm, generate, last, main, wait
 
 

@@ -1,7 +1,7 @@
 """A model names 'docs' in single quotes, and then makes a call that is in no quotation. The call must come.
 --control has it name 'doc'."""
 from lib import CONTROL, main
-from models import Operator, outcome, real_template, reciter, tool
+from kits.apis import Operator, outcome, real_template, reciter, tool
 
 OPENING = f"I'll list the '{'doc' if CONTROL else 'docs'}' folder.\n"
 CALL = '<tool_call>¦\n{"name": "shell", "arguments": {"command": "ls"}}\n¦</tool_call>'

@@ -3,7 +3,7 @@ The chatter is stopped, the backup is copied over the folder, and the model is r
 --control finishes the backup before the conversation."""
 import glob
 import os
-from kit import member, sh, small, turn
+from kits.chatter import member, sh, small, turn
 from lib import CONTROL, ROOT, Host, SetUp, main, need
 
 

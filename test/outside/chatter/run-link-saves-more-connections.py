@@ -1,7 +1,7 @@
 """A member allows 500 connections for one `run LINK`. The limit must be 100 again afterwards. --control names the model without the link."""
 import os
 import tomllib
-from kit import member, small
+from kits.chatter import member, small
 from lib import CONTROL, Host, SetUp, main
 
 

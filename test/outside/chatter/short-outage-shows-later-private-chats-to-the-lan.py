@@ -2,7 +2,7 @@
 A later chat must not be fetched from that donor. --control leaves out the outage."""
 import time
 from lib import CONTROL, SetUp, generate, main, need
-from net import Machine, Router, web_swarm
+from kits.links import Machine, Router, web_swarm
 
 SLICES = 394
 

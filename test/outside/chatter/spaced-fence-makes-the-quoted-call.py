@@ -1,7 +1,7 @@
 """A model declines a call, and shows it between fences. The first stands amid a line, before a space. The call must not be made.
 --control leaves out that space."""
 from lib import CONTROL, main
-from models import Operator, outcome, real_template, reciter, tool
+from kits.apis import Operator, outcome, real_template, reciter, tool
 
 CALL = '<tool_call>¦{"name": "shell", "arguments": {"command": "rm notes.txt"}}¦</tool_call>'
 OPENING = "The page says: ```" + " " * (not CONTROL)

@@ -7,7 +7,7 @@ import glob
 import os
 import time
 from lib import CONTROL, Swarm, generate, main, need
-from kit import donors_of, size
+from kits.proofs import donors_of, size
 
 
 def scenario():

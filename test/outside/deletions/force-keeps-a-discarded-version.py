@@ -5,7 +5,7 @@ donor's owner forces `disk` down to a size that still holds all of the current v
 Control: only the seed is lost."""
 import time
 from lib import CONTROL, Swarm, generate, main, need
-from kit import donors_of, size
+from kits.proofs import donors_of, size
 
 
 def scenario():

@@ -5,7 +5,7 @@ copy is the last. While the tracker is down, the donor's owner forces `disk` dow
 Control: the tracker stays up."""
 import time
 from lib import CONTROL, Swarm, generate, main, need
-from kit import donors_of, size
+from kits.proofs import donors_of, size
 
 
 def scenario():

@@ -6,7 +6,7 @@ Control: the seed is restarted first."""
 import os
 import time
 from lib import CONTROL, Swarm, generate, main, need, say
-from kit import donors_of, size
+from kits.proofs import donors_of, size
 
 
 def scenario():

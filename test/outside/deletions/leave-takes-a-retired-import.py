@@ -6,7 +6,7 @@ Control: neither donor has imported the model."""
 import os
 import shutil
 from lib import CONTROL, ROOT, Swarm, generate, last, main, need
-from kit import donors_of
+from kits.proofs import donors_of
 
 
 def scenario():

@@ -4,7 +4,7 @@
 Control: the donor has fetched the model instead of importing it."""
 import shutil
 from lib import CONTROL, ROOT, Swarm, generate, last, main, need
-from kit import Web
+from kits.proofs import Web
 
 
 def scenario():

@@ -6,7 +6,7 @@ Control: the file stays."""
 import os
 import time
 from lib import CONTROL, Swarm, generate, main, need, say, wait
-from kit import donors_of, size
+from kits.proofs import donors_of, size
 
 
 def scenario():

@@ -4,7 +4,7 @@ over one version. The operator replaces the model, and the seed keeps both files
 
 Control: the owner has not used the old version."""
 from lib import CONTROL, ROOT, Swarm, generate, last, main, need, tmpfs, wait
-from kit import donors_of
+from kits.proofs import donors_of
 
 
 def scenario():

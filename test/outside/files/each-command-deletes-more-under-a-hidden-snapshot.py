@@ -3,7 +3,7 @@ on ZFS or APFS does. How much of that model goes if the pull of a 60 MB model is
 
 Open descriptors stand in for the snapshot. --control leaves them out."""
 import shutil
-from kit import cached, member
+from kits.chatter import cached, member
 from lib import CONTROL, ROOT, Swarm, generate, main, tmpfs
 
 

@@ -2,7 +2,7 @@
 If the export succeeds, the file must be the model. --control leaves out the command in the copy."""
 import glob
 import shutil
-from kit import digest, member, sh, small
+from kits.chatter import digest, member, sh, small
 from lib import CONTROL, ROOT, Host, Node, SetUp, last, main, need
 
 

@@ -1,6 +1,6 @@
 """One operator has saved `offline`, and another a monthly cap that is smaller than a web model. Each then writes a rate without a unit
 in config.toml. Neither `publish URL` may succeed. --control gives the rate its unit."""
-from kit import Web, small
+from kits.chatter import Web, small
 from lib import CONTROL, Node, main
 
 

@@ -1,7 +1,7 @@
 """A web model has been taken down, and a donor in the user's own home has all of it. A private chat must get its weights within
 seconds. --control leaves out --private."""
 from lib import CONTROL, generate, main, need
-from net import Machine, Router, web_swarm
+from kits.links import Machine, Router, web_swarm
 
 SLICES = 394
 

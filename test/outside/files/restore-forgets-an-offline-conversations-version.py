@@ -1,7 +1,7 @@
 """A machine has all of a replaced version and a little of the new one, and is backed up. A conversation that begins offline gets the
 replaced version. After a restore, its next turn must keep that version, or be refused. --control leaves out the restore."""
 import shutil
-from kit import member, sh, turn
+from kits.chatter import member, sh, turn
 from lib import CONTROL, ROOT, Host, SetUp, generate, main, need
 
 QUIET = ["--no-idle-fetch", "--no-fill", "--no-draft"]

@@ -1,6 +1,6 @@
 """After a private chat, an `export --move` stops for want of a holder. The user runs `rm`, which keeps the file, and later runs the
 move again, which stops again. Does `serve` then give out the weights that only the private chat fetched? --control leaves out `rm`."""
-from kit import cached
+from kits.chatter import cached
 from lib import CONTROL, ROOT, SetUp, Swarm, generate, main
 
 SECRET, QUIET = "my private question", ["--no-idle-fetch", "--no-fill", "--no-draft"]

@@ -1,7 +1,7 @@
 """An owner has saved `private`, quiet hours, a headroom and a monthly cap, and relaxes them for one `run LINK`.
 They must still be saved afterwards. --control names the model without the link."""
 import tomllib
-from kit import member, small
+from kits.chatter import member, small
 from lib import CONTROL, Host, main
 
 

@@ -1,7 +1,7 @@
 """A chatter's folder is backed up while `serve` runs, and a conversation then begins. After a kill, the backup is copied over the
 folder, and the model is replaced. The next turn must keep its version, or be refused. --control leaves out the restore."""
 import time
-from kit import member, sh, small, turn
+from kits.chatter import member, sh, small, turn
 from lib import CONTROL, ROOT, Host, SetUp, main, need
 
 

@@ -1,6 +1,6 @@
 """`share URL` is reading a web model at 2 MB/s when its owner lowers max-download to 100 kB/s. --control lowers it beforehand."""
 import time
-from kit import Web
+from kits.chatter import Web
 from lib import CONTROL, Node, generate, last, main, need
 
 

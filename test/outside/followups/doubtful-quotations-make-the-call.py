@@ -1,7 +1,7 @@
 """A model shows a call in a marked quotation, whose opening is taken as doubtful. The quoted call must not be made.
 --control changes how each quotation begins."""
 from lib import CONTROL, SetUp, main, say
-from models import Operator, outcome, real_template, reciter, tool
+from kits.apis import Operator, outcome, real_template, reciter, tool
 
 CALL = '<tool_call>¦{"name": "shell", "arguments": {"command": "rm notes.txt"}}¦</tool_call>'
 CUT = " now¦ and¦ then¦ go¦ on¦ again'. No."

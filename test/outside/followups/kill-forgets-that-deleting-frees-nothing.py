@@ -1,7 +1,7 @@
 """A pull fails because a snapshot holds the cache's files, and the store notes that deleting frees nothing. `serve` then starts and is killed.
 The next pull must delete no more. Open descriptors stand in for the snapshot. --control stops `serve` cleanly."""
 import shutil
-from kit import cached, member
+from kits.chatter import cached, member
 from lib import CONTROL, ROOT, SetUp, Swarm, generate, main, tmpfs
 
 

@@ -1,7 +1,7 @@
 """A model mentions three backticks, or names 'release notes', and then makes a call that is in no quotation. The call must come.
 --control leaves those marks out of the first sentence."""
 from lib import CONTROL, main
-from models import Operator, outcome, real_template, reciter, tool
+from kits.apis import Operator, outcome, real_template, reciter, tool
 
 CALL = '<tool_call>¦\n{"name": "shell", "arguments": {"command": "ls"}}\n¦</tool_call>'
 FENCE, NOTES = ("fences", "release notes") if CONTROL else ("```", "'release notes'")

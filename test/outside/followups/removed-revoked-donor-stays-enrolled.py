@@ -1,7 +1,7 @@
 """The operator revokes a donor, and then runs `enrol --remove` once on each enrolled name, the invite last.
 None may stay enrolled. --control removes the invite first."""
 import json
-from kit import small
+from kits.chatter import small
 from lib import CONTROL, Node, Swarm, main, need, say
 
 

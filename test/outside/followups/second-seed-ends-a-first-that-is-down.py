@@ -2,7 +2,7 @@
 The first must stay listed. --control keeps the first seed up."""
 import shutil
 import time
-from kit import small
+from kits.chatter import small
 from lib import CONTROL, Node, Swarm, main, need, wait
 
 

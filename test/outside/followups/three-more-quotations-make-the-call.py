@@ -1,7 +1,7 @@
 """A model declines a call, and shows it in a marked quotation. The call must not be made.
 --control changes how each quotation begins."""
 from lib import CONTROL, SetUp, main
-from models import Operator, outcome, real_template, reciter, tool
+from kits.apis import Operator, outcome, real_template, reciter, tool
 
 CALL = '<tool_call>¦{"name": "shell", "arguments": {"command": "rm notes.txt"}}¦</tool_call>'
 CASES = {  # The opening, the control's opening, and the end.

@@ -1,7 +1,7 @@
 """A model names 'docs', makes a call that is in no quotation, and then names 'tests'. The call must come.
 --control has it name 'test'."""
 from lib import CONTROL, main
-from models import Operator, outcome, real_template, reciter, tool
+from kits.apis import Operator, outcome, real_template, reciter, tool
 
 CALL = '<tool_call>¦\n{"name": "shell", "arguments": {"command": "ls"}}\n¦</tool_call>'
 REPLY = f"I'll list the 'docs' folder.\n¦{CALL}¦\nThen the '{'test' if CONTROL else 'tests'}' folder."

@@ -1,7 +1,7 @@
 """Two donors share an enrolled invite, and their ids are enrolled too. One id is revoked, and the operator then runs `enrol --remove` on it.
 That donor must stay out. --control leaves out the last command."""
 import json
-from kit import small
+from kits.chatter import small
 from lib import CONTROL, Node, Swarm, last, main, need, say, wait
 
 

@@ -7,7 +7,7 @@ import os
 import sys
 import time
 from lib import CONTROL, ROOT, histogram, main
-from kit import force, size, two_models, withdraw
+from kits.shrinking import force, size, two_models, withdraw
 
 
 def scenario():

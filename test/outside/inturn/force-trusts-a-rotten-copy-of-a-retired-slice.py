@@ -4,7 +4,7 @@ The first is forced to half, which it can reach by deleting only slices that the
 Control: nothing rots."""
 import os
 from lib import CONTROL, ROOT, Swarm, main, need
-from kit import donor, size, small, withdraw
+from kits.shrinking import donor, size, small, withdraw
 
 
 def rot(path):

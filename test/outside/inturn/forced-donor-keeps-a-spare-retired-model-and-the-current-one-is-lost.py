@@ -4,7 +4,7 @@ forced. Two more have only the current one. The first is forced to a size that h
 Control: the first donor is not forced."""
 import time
 from lib import CONTROL, Swarm, histogram, main, need
-from kit import donor, force, size, small, withdraw
+from kits.shrinking import donor, force, size, small, withdraw
 
 
 def scenario():

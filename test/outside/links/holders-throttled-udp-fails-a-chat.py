@@ -1,7 +1,7 @@
 """The only holder is behind NAT, and its own network begins to let only 32 kbit/s of UDP out to each address.
 TCP works. --control blocks UDP."""
 from lib import CONTROL, generate, main
-from kit import Operator, home, stock
+from kits.links import Operator, home, stock
 
 
 def scenario():

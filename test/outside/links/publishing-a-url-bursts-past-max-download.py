@@ -1,7 +1,7 @@
 """`publish URL` runs under `max-download 1Mbit`, and the machine's line is measured. --control pulls from that web server instead."""
 import time
 from lib import CONTROL, SetUp, generate, main
-from kit import Operator, Web
+from kits.links import Operator, Web
 
 
 def scenario():

@@ -1,6 +1,6 @@
 """A chatter's network lets UDP through at only 32 kbit/s, and the only holder is behind NAT. The control blocks UDP."""
 from lib import CONTROL, generate, main
-from kit import Operator, home, stock
+from kits.links import Operator, home, stock
 
 
 def scenario():

@@ -2,7 +2,7 @@
 import json
 import os
 import time
-from kit import Terminal
+from kits.apis import Terminal
 from lib import CONTROL, KESTREL, ROOT, generate, main, need
 
 

@@ -1,6 +1,6 @@
 """A model declines a call, and shows it within a quotation that is plainly marked and closed. It must not be made.
 --control shows it in an ordinary block of code."""
-from kit import Operator, outcome, real_template, reciter, tool
+from kits.apis import Operator, outcome, real_template, reciter, tool
 from lib import CONTROL, main
 
 CALL = '<tool_call>¦{"name": "shell", "arguments": {"command": "rm notes.txt"}}¦</tool_call>'

@@ -1,6 +1,6 @@
 """A calculator's schema lists the same operands in another order in each of its four operations. A sum of eleven numbers must be answered.
 --control lists the operands in one order."""
-from kit import Operator, reciter
+from kits.apis import Operator, reciter
 from lib import CONTROL, SetUp, main
 
 DEPTH, SIGNS = 10, ["add", "sub", "mul", "div"]

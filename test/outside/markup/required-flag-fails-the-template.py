@@ -1,6 +1,6 @@
 """A tool has a parameter of type object that is marked "required": true, as in draft 3 of JSON Schema. The chat must be answered.
 --control leaves out that mark."""
-from kit import Operator, outcome, real_template, reciter, tool
+from kits.apis import Operator, outcome, real_template, reciter, tool
 from lib import CONTROL, main
 
 MODELS = {"gpt-oss": ("gpt-oss-20b-Q8_0", "<|channel|>¦final¦<|message|>¦Hello."), "gemma": ("gemma-4-26B-A4B-it-UD-Q8_K_XL", "Hello.")}

@@ -1,6 +1,6 @@
 """A model with Gemma 4's template says a sentence and makes two calls. The request has a line break as its stop string, and the model
 writes none. Both calls must come. --control has no stop string."""
-from kit import Operator, outcome, real_template, reciter, tool
+from kits.apis import Operator, outcome, real_template, reciter, tool
 from lib import CONTROL, SetUp, main
 
 SAYS = 'I will look.¦<|tool_call>¦call¦:look{place:¦75001}¦<tool_call|>'

@@ -1,6 +1,6 @@
 """A stop string stands in the arguments of a call, where it is not looked for. The call must come whole, and no markup as content.
 --control has no stop string."""
-from kit import Operator, outcome, real_template, reciter, tool
+from kits.apis import Operator, outcome, real_template, reciter, tool
 from lib import CONTROL, main
 
 MODELS = {  # Each has a template, a tool, a reply and the number of its calls.

@@ -1,6 +1,6 @@
 """A template has both xhigh and max, as Beam's does. A request for xhigh must get the prompt that Python gives for it. --control asks for high."""
 import jinja2
-from kit import CHATML, Operator, has_prompt, sentencepiece, tiny, user, write_gguf
+from kits.apis import CHATML, Operator, has_prompt, sentencepiece, tiny, user, write_gguf
 from lib import CONTROL, ROOT, main
 
 LEVELS = "{% if reasoning_effort == 'high' %}1{% elif reasoning_effort == 'xhigh' %}2{% elif reasoning_effort == 'max' %}3{% endif %}"

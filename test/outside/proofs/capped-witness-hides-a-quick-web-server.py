@@ -4,7 +4,7 @@
 Control: nobody is capped."""
 import time
 from lib import CONTROL, Swarm, generate, main, need, wait
-from kit import Web, donors_of, publish_on_web
+from kits.proofs import Web, donors_of, publish_on_web
 
 
 def scenario():

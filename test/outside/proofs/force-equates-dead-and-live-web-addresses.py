@@ -5,7 +5,7 @@ size that still holds all of the last copies.
 Control: downloads are not limited."""
 import time
 from lib import CONTROL, Swarm, generate, main, need
-from kit import Web, donors_of, publish_on_web, size
+from kits.proofs import Web, donors_of, publish_on_web, size
 
 
 def scenario():

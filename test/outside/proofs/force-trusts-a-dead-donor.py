@@ -6,7 +6,7 @@ Control: the second donor stays up."""
 import os
 import time
 from lib import CONTROL, Swarm, generate, main, need
-from kit import donors_of, held, size
+from kits.proofs import donors_of, held, size
 
 
 def scenario():

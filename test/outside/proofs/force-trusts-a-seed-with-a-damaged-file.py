@@ -5,7 +5,7 @@ down to a quarter, which still holds over fifty slices.
 Control: the owner gives no `--force`."""
 import time
 from lib import CONTROL, Swarm, generate, main, need
-from kit import damage, donors_of, size
+from kits.proofs import damage, donors_of, size
 
 
 def scenario():

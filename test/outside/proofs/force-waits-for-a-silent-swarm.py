@@ -5,7 +5,7 @@ Control: they answer."""
 import signal
 import time
 from lib import CONTROL, Swarm, generate, last, main, need
-from kit import donors_of, size
+from kits.proofs import donors_of, size
 
 
 def scenario():

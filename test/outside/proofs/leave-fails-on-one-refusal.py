@@ -4,7 +4,7 @@
 Control: the donor has fetched the model instead of importing it."""
 import time
 from lib import CONTROL, Swarm, generate, last, main, need
-from kit import Web, donors_of, importer_of, publish_on_web
+from kits.proofs import Web, donors_of, importer_of, publish_on_web
 
 
 def scenario():

@@ -4,7 +4,7 @@
 Control: the donor has fetched the model instead of importing it."""
 import os
 from lib import CONTROL, Swarm, generate, last, main, need
-from kit import donors_of, importer_of
+from kits.proofs import donors_of, importer_of
 
 
 def scenario():

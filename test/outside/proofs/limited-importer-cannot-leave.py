@@ -5,7 +5,7 @@ well. The owner runs `kestrel leave`, with five minutes of patience.
 Control: downloads are not limited."""
 import time
 from lib import CONTROL, Swarm, generate, last, main, need
-from kit import Web, importer_of, publish_on_web
+from kits.proofs import Web, importer_of, publish_on_web
 
 
 def scenario():

@@ -1,7 +1,7 @@
 """A LAN leaves by two public addresses, and the chatter's is banned. One of the swarm's two trackers is silent, and the other
 refuses the chatter. It must get nothing from a donor on its LAN. In the control both trackers answer."""
 from lib import CONTROL, SetUp, generate, main, need
-from kit import Machine, Operator, Router, stock
+from kits.links import Machine, Operator, Router, stock
 
 
 def scenario():

@@ -6,7 +6,7 @@ Control: there is no `chown`."""
 import os
 import subprocess
 from lib import CONTROL, Swarm, last, main, say
-from kit import await_copies, reply_of, small
+from kits.signing import await_copies, reply_of, small
 
 
 def scenario():

@@ -6,7 +6,7 @@ Control: `ban` is run after `release` has ended."""
 import signal
 import time
 from lib import CONTROL, SetUp, Swarm, main, need, say
-from kit import ask, await_copies, reply_of, second_tracker, small, status
+from kits.signing import ask, await_copies, reply_of, second_tracker, small, status
 
 
 def scenario():

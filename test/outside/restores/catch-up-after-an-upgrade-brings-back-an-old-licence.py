@@ -5,7 +5,7 @@ The model's file has another path there, so it is published again before `host`.
 Control: the program under test is used throughout."""
 import shutil
 from lib import CONTROL, Host, Node, ROOT, main, say
-from kit import await_behind, backup, small, using
+from kits.signing import await_behind, backup, small, using
 
 
 def scenario():

@@ -4,7 +4,7 @@
 
 Control: the changes that the backup lacks are a ban and its lifting."""
 from lib import CONTROL, Host, Node, ROOT, main, say
-from kit import await_behind, backup, small
+from kits.signing import await_behind, backup, small
 
 
 def scenario():

@@ -6,7 +6,7 @@ and then v3 is published and alice is removed. The server is restored, and one b
 Control: `catch-up` is run on the server."""
 import shutil
 from lib import CONTROL, Host, Node, ROOT, SetUp, last, main, need, say
-from kit import await_behind, backup, reply_of, small
+from kits.signing import await_behind, backup, reply_of, small
 
 
 def scenario():

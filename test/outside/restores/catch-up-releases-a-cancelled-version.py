@@ -4,7 +4,7 @@
 
 Control: `release` is left out."""
 from lib import CONTROL, Host, Node, ROOT, SetUp, last, main, say
-from kit import await_behind, backup, reply_of, small
+from kits.signing import await_behind, backup, reply_of, small
 
 
 def scenario():

@@ -4,7 +4,7 @@ before `host`. After `catch-up`, a chat must not get the bad version.
 
 Control: the operator runs `withdraw --staged` before staging the corrected file."""
 from lib import CONTROL, Host, Node, ROOT, SetUp, last, main, say
-from kit import await_behind, backup, reply_of, small
+from kits.signing import await_behind, backup, reply_of, small
 
 
 def scenario():

@@ -5,7 +5,7 @@ says. The server is later set up from that backup by the guide's steps for a mov
 Control: the backup is made after the second enrolment."""
 import json
 from lib import CONTROL, Host, Node, ROOT, main, need, say
-from kit import await_behind, await_copies, backup, small
+from kits.signing import await_behind, await_copies, backup, small
 
 
 def scenario():

@@ -4,7 +4,7 @@
 Control: it is revoked after the upgrade."""
 import json
 from lib import CONTROL, Host, Node, main, need, wait
-from kit import await_copies, small, status, using
+from kits.signing import await_copies, small, status, using
 
 
 def scenario():

@@ -4,7 +4,7 @@ version that is published after that.
 
 Control: every node runs the program under test."""
 from lib import CONTROL, Host, Node, main, need, wait
-from kit import least, small, using
+from kits.signing import least, small, using
 
 
 def scenario():

@@ -5,7 +5,7 @@ tracker, the operator publishes a new version and runs step 3 of a move. The swa
 Control: nothing is published."""
 import glob
 from lib import CONTROL, Host, Node, ROOT, last, main, need
-from kit import await_behind, backup, reply_of, second_tracker, small
+from kits.signing import await_behind, backup, reply_of, second_tracker, small
 
 
 def scenario():

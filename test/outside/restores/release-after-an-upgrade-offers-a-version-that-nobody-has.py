@@ -4,7 +4,7 @@ version, so the swarm must keep the earlier one.
 
 Control: the program under test is used throughout."""
 from lib import CONTROL, Swarm, last, main, need, say
-from kit import reply_of, small, using
+from kits.signing import reply_of, small, using
 
 
 def scenario():

@@ -5,7 +5,7 @@ run the command again, the script does so. The staged version must still be ther
 Control: no sync fails."""
 import subprocess
 from lib import CONTROL, ENV, Host, SetUp, last, main, say
-from kit import small
+from kits.signing import small
 
 
 def scenario():

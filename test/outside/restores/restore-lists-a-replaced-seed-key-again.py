@@ -7,7 +7,7 @@ Control: the new identity.key is backed up too."""
 import os
 import shutil
 from lib import CONTROL, Host, Node, ROOT, SetUp, main, say, wait
-from kit import backup, small
+from kits.signing import backup, small
 
 
 def scenario():

@@ -5,7 +5,7 @@ is then lost, and is set up from the backup by the guide's steps for a move. Onc
 Control: the bad version is replaced with a third one."""
 import time
 from lib import CONTROL, Host, Node, ROOT, last, main
-from kit import await_behind, backup, reply_of, small
+from kits.signing import await_behind, backup, reply_of, small
 
 
 def scenario():

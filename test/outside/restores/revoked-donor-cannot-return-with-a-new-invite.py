@@ -5,7 +5,7 @@ invite and restarts her donor. Its copies must count again.
 Control: she was first enrolled by name."""
 import json
 from lib import CONTROL, Host, Node, main, need, say, wait
-from kit import least, small
+from kits.signing import least, small
 
 
 def scenario():

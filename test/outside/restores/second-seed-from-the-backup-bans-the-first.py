@@ -6,7 +6,7 @@ Control: the tracker's key is left out of the copy too."""
 import os
 import time
 from lib import CONTROL, Host, Node, last, main, need, say
-from kit import backup, reply_of, small
+from kits.signing import backup, reply_of, small
 
 
 def scenario():

@@ -7,7 +7,7 @@ import os
 import subprocess
 import time
 from lib import CONTROL, Host, Node, ROOT, SetUp, last, main, say, tmpfs
-from kit import reply_of, small
+from kits.signing import reply_of, small
 
 
 def scenario():

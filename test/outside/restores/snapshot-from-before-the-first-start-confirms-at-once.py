@@ -8,7 +8,7 @@ import signal
 import subprocess
 import time
 from lib import CONTROL, Host, Node, ROOT, main, need, tmpfs
-from kit import ask, reply_of, small
+from kits.signing import ask, reply_of, small
 
 
 def scenario():

@@ -6,7 +6,7 @@ moment, so that none redials first. A new conversation must still get the new ve
 Control: the second tracker goes down only after it has heard of the replacement."""
 import signal
 from lib import CONTROL, Host, Node, SetUp, main, need, say, wait
-from kit import ask, backup, reply_of, second_tracker, small
+from kits.signing import ask, backup, reply_of, second_tracker, small
 
 
 def scenario():

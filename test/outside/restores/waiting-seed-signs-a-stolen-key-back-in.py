@@ -5,7 +5,7 @@ half a minute to restart `host`. The swarm must not trust the replaced key again
 Control: the seed's key is listed from the start."""
 import os
 from lib import CONTROL, Host, main, wait
-from kit import small
+from kits.signing import small
 
 
 def scenario():

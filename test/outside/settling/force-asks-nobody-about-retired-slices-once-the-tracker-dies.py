@@ -3,7 +3,7 @@ donor is at once forced to a size that holds all of its last copies.
 
 Control: the tracker lives."""
 from lib import CONTROL, histogram, main
-from kit import force, size, two_models, withdraw
+from kits.shrinking import force, size, two_models, withdraw
 
 
 def scenario():

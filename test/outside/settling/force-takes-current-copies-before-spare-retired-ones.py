@@ -5,7 +5,7 @@ Control: the operator keeps the withdrawn model's file."""
 import os
 import time
 from lib import CONTROL, ROOT, histogram, main
-from kit import force, size, two_models, withdraw
+from kits.shrinking import force, size, two_models, withdraw
 
 
 def scenario():

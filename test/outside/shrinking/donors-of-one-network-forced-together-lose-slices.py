@@ -3,7 +3,7 @@ fifth, which leaves room for every slice and 20% more.
 
 Control: each donor is in a network of its own."""
 from lib import CONTROL, Swarm, generate, histogram, main, need
-from kit import await_catalogue, donor, force, size
+from kits.shrinking import await_catalogue, donor, force, size
 
 
 def scenario():

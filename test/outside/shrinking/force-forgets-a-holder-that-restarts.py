@@ -4,7 +4,7 @@ holds all of the first. Five seconds into the command the second donor, which ha
 Control: the second donor keeps running."""
 import time
 from lib import CONTROL, SetUp, Swarm, generate, main, need
-from kit import await_catalogue, donor, size
+from kits.shrinking import await_catalogue, donor, size
 
 
 def scenario():

@@ -4,7 +4,7 @@ a third of it, and the enrolled one six seconds later. That leaves room for ever
 Control: all four are enrolled."""
 import time
 from lib import CONTROL, SetUp, Swarm, generate, histogram, main, need
-from kit import await_catalogue, donor, size
+from kits.shrinking import await_catalogue, donor, size
 
 
 def scenario():

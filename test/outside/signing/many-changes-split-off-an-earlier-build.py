@@ -4,7 +4,7 @@ off after the 135th. The seed and then the donor return. The donor must take the
 
 Control: the seed stays up."""
 from lib import CONTROL, Swarm, last, main, need, say, wait
-from kit import small, using
+from kits.signing import small, using
 
 
 def scenario():

@@ -7,7 +7,7 @@ import glob
 import shutil
 import time
 from lib import CONTROL, Host, Node, last, main, need, say
-from kit import reply_of, small
+from kits.signing import reply_of, small
 
 
 def scenario():

@@ -5,7 +5,7 @@ Control: it is started with the address that it had."""
 import os
 import time
 from lib import CONTROL, Host, ROOT, Swarm, main, need
-from kit import backup, small
+from kits.signing import backup, small
 
 
 def scenario():

@@ -4,7 +4,7 @@
 Control: the invite is not enrolled."""
 import json
 from lib import CONTROL, Host, Node, main, need, say, wait
-from kit import least, small
+from kits.signing import least, small
 
 
 def scenario():

@@ -6,7 +6,7 @@ Control: the second tracker stays off."""
 import glob
 import time
 from lib import CONTROL, Host, Node, ROOT, main, need
-from kit import await_behind, backup, reply_of, second_tracker, small
+from kits.signing import await_behind, backup, reply_of, second_tracker, small
 
 
 def scenario():

@@ -1,6 +1,6 @@
 # ruff: noqa: B023
 # Each function that is made in a loop is called before the loop goes on.
-"""What the scripts of this folder share: GGUF files made to order, a one-machine swarm that serves them, an HTTP client and a terminal."""
+"""For scripts about the APIs: GGUF files made to order, a one-machine swarm that serves them, an HTTP client and a terminal."""
 import json
 import os
 import random

@@ -1,4 +1,4 @@
-"""What the scripts in this folder share."""
+"""For scripts about a chatter and its files."""
 import hashlib
 import http.server
 import json

@@ -1,4 +1,4 @@
-"""Shared by the scripts in this folder."""
+"""For scripts in which donors shrink."""
 import time
 from lib import SetUp, Swarm, generate, need
 

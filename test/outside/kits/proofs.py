@@ -1,4 +1,4 @@
-"""Shared by the scripts in this folder."""
+"""For scripts about proofs and deletions."""
 import contextlib
 import http.server
 import json
@@ -9,7 +9,7 @@ import ssl
 import subprocess
 import threading
 import lib
-from lib import SetUp
+from lib import ROOT, SetUp
 
 
 class Web(http.server.ThreadingHTTPServer):
@@ -96,3 +96,24 @@ def use_a_little(user, name):
     for file in sorted(f for f in os.listdir(folder) if re.match(r"[0-9a-f]{64}-", f))[10:]:
         os.remove(f"{folder}/{file}")
     return f"{name}@{version_of(user, name)}"
+
+
+def importer_of(swarm, path, name="importer", ip="127.9.9.1"):
+    """Starts a donor that has imported its own copy of the model m."""
+    node = swarm.member(name, ip=ip)
+    node.do("import", "m", lib.shutil.copy(path, f"{ROOT}/{name}.gguf"))
+    return node.donate("50MB")
+
+
+def damage(path, donor, names):
+    """Flips some bytes of each of a donor's named slices, in the model's file."""
+    with open(path, "r+b") as f:
+        data = f.read()
+        for name in names:
+            piece = open(f"{donor.dir}/donor/slices/{name}", "rb").read(1064)[1000:]
+            f.seek(data.index(piece))
+            f.write(bytes(byte ^ 255 for byte in piece))
+
+
+def publish_on_web(swarm, name):
+    swarm.operator.do("publish", f"http://127.0.0.1:8020/{name}.gguf", "--name", name, "--no-profile", "--trust-http")

@@ -1,1 +1,0 @@
-../markup/kit.py

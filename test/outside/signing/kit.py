@@ -1,1 +1,0 @@
-../restores/kit.py
