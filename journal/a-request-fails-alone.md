@@ -22,3 +22,8 @@ Only the last was built, as `aside` in `internal/engine/llama/child`.
 - **Abandoned work takes a core.** While four such calls run, requests with a grammar [wait briefly for a new process](bugs/cancelled-schemas-shut-out-others.md). If the process has had no command for 15 s and one still runs, it exits, and the next chat starts another.
 - **The heap is shared now.** A template may add 256 MB to it. But another chat may park gigabytes meanwhile, so what chats announce is left out, and garbage is collected before the verdict. [Only a template that has made much itself](bugs/large-request-fails-anothers-template.md) is blamed, unless the heap grows by 1 GB. Either way it [runs once more](bugs/large-schemas-fail-anothers-template-again.md) before it fails.
 - **Not bounded:** the memory that one step of a grammar takes inside llama.cpp. It grows slowly, because the time goes in comparing readings: a step that ran for about 25 s under an ambiguous, recursive schema added 17 MB.
+
+## Work that had just ended was blamed for the next one's memory
+
+`TestOnlyWorkThatRanAloneFailsForTheHeap` failed in 11 of 1,800 runs on 32 busy cores. We first suspected the test's use of the real heap. The fault was the product's: work gave up its lock before it delivered its result.
+In between, a runaway that had waited for the lock could allocate, and the watcher blamed the work that had finished. The lock is now released after the result, and a result that is there wins over any bound. The unchanged test then passed 2,800 runs.

@@ -42,6 +42,8 @@ type bounds struct {
 	madeBytes *atomic.Int64
 	// grammar is the text of the grammar of which the work is a step, if any.
 	grammar string
+	// unlock, if set, is called once the work has ended and its result can be taken. Abandoned work goes on taking memory until then.
+	unlock func()
 }
 
 // mayBeToBlame reports whether the work has made enough to be why the heap, which all requests share, has grown by heapBytes.
@@ -71,6 +73,9 @@ func aside[T any](p *parent, within bounds, work func(interrupted func() error) 
 			return nil
 		})
 		done <- o
+		if within.unlock != nil {
+			within.unlock()
+		}
 	}()
 	ticks := time.Tick(turnGrace)
 	select {
@@ -89,9 +94,12 @@ func aside[T any](p *parent, within bounds, work func(interrupted func() error) 
 			case <-cancelled:
 				err = errCancelled
 			case <-ticks:
-				if spent >= within.time {
+				heapGrew := farExceeded() || (within.mayBeToBlame() && exceeded())
+				switch {
+				case len(done) > 0: // The work has ended, so the growth may be that of work which was waiting for its lock.
+				case spent >= within.time:
 					err = errRunaway
-				} else if farExceeded() || (within.mayBeToBlame() && exceeded()) {
+				case heapGrew:
 					err = errHeapGrew
 				}
 			}

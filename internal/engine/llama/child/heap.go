@@ -29,28 +29,20 @@ const (
 // asideOnHeap is like aside, for work whose memory is watched and that can be repeated. isBulky means that it may rightly take
 // much of the heap. If the heap grows too far, the work is stopped, and runs once more while no bulky work does. Only then does it fail.
 func asideOnHeap[T any](p *parent, within bounds, isBulky bool, work func(interrupted func() error) (T, error)) (T, error) {
-	// The work itself unlocks, since it goes on taking memory for a while after it has been abandoned.
-	try := func(unlock func()) (T, error) {
-		return aside(p, within, func(interrupted func() error) (T, error) {
-			defer unlock()
-			return work(interrupted)
-		})
-	}
 	heap := &p.model.heap
 	command := p.command
-	unlock := func() {}
 	if isBulky {
-		p.stepAside(func() { unlock = heap.lockBulk(command, sharedWeight) })
+		p.stepAside(func() { within.unlock = heap.lockBulk(command, sharedWeight) })
 	}
-	result, err := try(unlock)
+	result, err := aside(p, within, work)
 	if !errors.Is(err, errHeapGrew) {
 		return result, err
 	}
 	p.stepAside(func() {
-		unlock = heap.lockBulk(command, exclusiveWeight)
+		within.unlock = heap.lockBulk(command, exclusiveWeight)
 		runtime.GC() // Garbage would add to what the work may take.
 	})
-	return try(unlock)
+	return aside(p, within, work)
 }
 
 // A heapLedger knows how much of the heap's growth is due to contexts, so that a template is not blamed for it.
