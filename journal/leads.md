@@ -12,13 +12,12 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - Copies that use room which needier slices cannot use should displace a retired model even where a surplus copy could be evicted. That too spares its last copies.
 - The search among the slices of one priority ends after 32 misses in a round. Where most fit nowhere, the others should be copied at a trickle.
 - Where nobody was trusted, disks ended 51% to 62% full, since spare copies are made while a model's first three are still arriving (seen).
-- While the tracker is of 10a2536 or older and a model has been withdrawn, an upgraded donor's `leave` keeps slices that others have too (seen).
 - With a retired model on full disks, up to 15 slices stayed at two copies for 30 to 50 s beside surplus copies, since orders kept going to donors that offered the room of last copies again (seen).
 - A donor asks the witnesses for retired slices one after another, so among hundreds of far donors that search should outlast its order.
 - While a donor withholds the room of a retired model, which lasts up to ten minutes, a lowered cap sheds listed slices without looking for retired spare copies again.
 - A tracker remembers the holders of only four retired versions, of all models together. Beyond that, a chat depends on what donors know of each other.
 - `leave` deleted nothing for over a minute while all live donors were full, probably waiting for a dead donor that had had room (seen).
-- While a listed manifest is missing, `leave --delete-replaced` should still need witnesses, and no retired model's week ends.
+- While a listed manifest is missing, `leave --delete-replaced` should still need witnesses.
 - A donor that changes network keeps its old one in the tracker's count until its session ends.
 - A seed called a slice damaged for a moment, when a command had deleted `HASH.chunks` just before the seed took up the new catalogue (seen).
 - In one outside storm, 73 of a chatter's files went at a remount after disk errors. The store logged no deletion, so the file system's own repair is suspected (seen).
@@ -61,18 +60,14 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 
 - The crowd's bar in `make hostile` is set by one trial. At a launch it was 1.01 to 1.55 in four runs, and the attacks now reach 0.88 (seen).
 - A peer that lies only about its uplink, or from six networks, should still [have a seed refer chats to it](referred-to-liars.md#not-tried), at up to a second for each slice.
-- After a stall of its CPU, up to eight batches stood in a capped seed's transport for seconds, and a chat took 4.8 s and not 1.8 s (seen).
 - [Mean excess is above 9144a3cb's](thin-swarms.md#after-the-rules-were-narrowed) in `home-links`, by 4% over twelve seeds, because rare misses go first. In large swarm 316 it is 7% above, and why is not known (simulated).
-- **[A launch on separate machines](flat-routing-on-real-packets.md) is no faster than on 9144a3cb,** and its mean excess is a quarter higher (seen). Its second turns are slower in the lab too.
 - With a tiny flat model, 24 chatters and 25 Mbit/s downlinks, p99 excess is 1.2 to 1.6 times 9144a3cb's (simulated). One pair in the lab gave 0.9.
-- [An outage of 20 s at the peak](the-simulation-against-the-lab.md#deaths-at-the-peak) of `launch-small` adds 37 s to its p99 (seen). Where the other 17 s go is not known.
 - The lab's timers lag more than with 9144a3cb, often twofold, on the same CPU in all (seen).
 - A connection that a tracker relays for one stuck slice is then used for bulk. Trackers carried 1.9% of the bytes in a fifth of `release-night` (simulated).
 - [A node that is short of CPU stops hedging and dealing altogether](late-work.md), which alone doubles a crowd's waits (simulated).
 - A seed believes its chatters' stated uplinks when it decides that a crowd follows a leader.
 - A chatter does not check a list of demand against its digest, so a lying tracker's list would outlive a change to an honest tracker. That can cost only time and download.
 - Large swarms 303 and 305 lost 35 s between 9e2a28bc and fde48511 with a trial order at the seed (simulated). Which change did that is not known.
-- The upload clock that follows the governor has not run on kernel links.
 
 ## A volunteer's disk
 
@@ -98,7 +93,6 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 ## Versions and conversations
 
 - If a newer version has only its dense weights here and the name is withdrawn, the APIs should still list only the bare name, with which new prompts fail although the older version is whole. B8 asks for that while a tracker is in reach, and the error names the whole version.
-- A chat whose version is replaced before its first token seems to wait out its whole patience, if some chunks have lately come, before it turns to the new one (seen: 103 s).
 - A read-only data folder can record neither replies nor a gap. The restore of a backup that 82c33128 made is not noticed.
 
 ## The chat page and the terminal
@@ -116,7 +110,6 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - The dummy `context` of Ollama's `generate` is -1, which a client that reads unsigned numbers should fail to decode.
 - Nobody has measured how often a trained model quotes a call with the real token, or means one that it spells. Others' reports show the first.
 - A model may copy the "NAME: " that is put before an earlier reply which has a `name`.
-- Only generated vocabularies have been tried.
 - A NaN that arises and vanishes within one expert, or within a GPU's attention, is not seen.
 - Llama's whole-answer `{"type": "function", "name": ...}`, a list of calls (even after `<|python_tag|>`) and a call with a trailing `;` fail the reply (seen). Nobody has measured how often Llama writes them.
 - A call in plain text fails if words follow it, even words after a stop string.
@@ -184,14 +177,11 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - A full tracker treats an operator's visit like any chatter's. It displaces a peer, or is refused and then passes for silence before signing.
 - `kestrel peers NETWORK` lists at most 1,024 peers, and does not say so.
 - A thief who strips a move from a catalogue's ancestors should be able to stop the operator's commands until another `rotate-key --stolen`.
-- A node of 82c33128 judges stolen keys by their epoch alone.
 
 ## Upgrades
 
 - 55b2be3 calls a current invite malformed, instead of asking for an upgrade. Only that program's own text could change this, since an invite with a new prefix would be refused by every later version that is still in use.
-- In a swarm that this version made, a 9144a3cb donor that was started with `--join` cannot `leave`: it waits, says that its invite is revoked, and keeps its files. `leave --join INVITE` works, and so does one start on this version.
 - 9144a3cb's `kestrel invite`, in a folder that this version made, says that the public invite is revoked. Its signing commands do say to upgrade.
-- A join no longer raises `name_reused_in`, so a volunteer on 9144a3cb may call a version replaced that a restored folder withdrew.
 
 ## Not tried from outside
 
@@ -202,8 +192,8 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - A real systemd, a service of a user who is not root, and a real hub.
 - The check that `publish` makes of a model, on split models and on most architectures.
 - The outside storm's checker missed two of 29 forged records in one run: a second turn by another version, and a confirmation for a revoked chatter. It also dates a thief's change by the end of the command, which gave a false alarm.
-- Python's client packages, whole coding agents, and a real model's vocabulary. Only 15 real chat templates have been compared with Python's Jinja.
-- A full tracker has been tested with up to 256 places, not 60,000; `make load-test` has not been run since.
+- Only 15 real chat templates have been compared with Python's Jinja.
+- A full tracker has been tested with up to 256 places, not 60,000.
 - The checker takes a disowned version's web address for an anchor, although donors do not.
 - Donating and removing a model from the page, above all under an installed service; and the TCP lane under attack.
 - The checker dates a lost copy from the last look that found it, so a long gap between looks should still give a false overcount.
