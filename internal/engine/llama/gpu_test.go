@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -329,5 +330,32 @@ func TestAShortRequestPassesALongOneOnAGPU(t *testing.T) {
 			}
 			return nil
 		}))
+	}
+}
+
+func TestAHistoryOnAGPUReadsEachExpertOnceBeyondTheRAM(t *testing.T) {
+	cfg, device, _ := onAGPU(t)
+	messages := make([]string, 41)
+	if strings.Contains(device, "llvmpipe") {
+		// These are still two batches for a model that fits.
+		messages = messages[:5]
+	}
+	for i := range messages {
+		messages[i] = letters(uint64(i), 150)
+	}
+	req := ask(messages...)
+	req.MaxTokens = 1
+	cfg.GPUExperts = engine.Given(0)
+	cfg.MemoryBytes = 1
+	cfg.ContextTokens = 8192
+	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 2, Experts: 4}.Write(t)
+	w := openWeights(t, path)
+	paged := w.engine(t, cfg)
+	whole := closing(t, llama.NewFile(cfg, path))
+	paged.PlanFor(1)
+	whole.PlanFor(1)
+	expect(t, paged, req, chat(t, whole, req))
+	if reads, experts := len(slices.Concat(w.asks...)), len(distinct(w.asks)); reads != experts || !paged.OnGPU() {
+		t.Errorf("%d experts were read %d times on %s", experts, reads, paged.Footprint().Device)
 	}
 }
