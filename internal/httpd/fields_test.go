@@ -136,6 +136,8 @@ func TestFieldsAreRefusedAtEveryDepth(t *testing.T) {
 		{chatPath, `"enable_thinkng": false`, "did you mean enable_thinking"},
 		{chatPath, `"maxTokens": 5`, "did you mean max_tokens"},
 		{chatPath, `"add_generation_prompt": false`, "add_generation_prompt"},
+		{chatPath, `"novelty": false`, "novelty"},
+		{chatPath, `"messages": [{"role": "user", "content": "a", "reasoning_details": [{"novelty": "b"}]}]`, "novelty"},
 		{chatPath, `"add_bos_token": false`, "add_bos_token"},
 		{chatPath, `"include_reasoning": false`, "include_reasoning"},
 		{chatPath, `"cache_type_k": "q4_0"`, "cache_type_k"},

@@ -15,10 +15,12 @@ var bookkeeping = regexp.MustCompile(`^(_|x_)|^(user|tags|headers|priority|timeo
 	`(^|_)(cache|caching|metadata|billing|tier|geo|region|timeout|trace|tracing|telemetry|diagnostics|betas?|headers)(_|$)|` +
 	`(^|_)(request|session|user|profile|client|workspace|project|organization|turn)_id$`)
 
-// onByDefault are the names of other servers' settings that ask for something when they are false.
-const onByDefault = "addgenerationprompt addspecialtokens skipspecialtokens dosample preservethinking clearthinking think reasoning " +
-	"thinking enablethinking paralleltoolcalls addbostoken addspecial parsespecial spacesbetweenspecialtokens detokenize " +
-	"includereasoning includethoughts separatereasoning normalize"
+// offByDefault matches the names of the switches that ask for nothing when they are false: those that other servers are known to
+// have off, and those that are named for a departure from the usual. Any other may turn off something that Kestrel does.
+var offByDefault = regexp.MustCompile(`^(disable|no|ignore|force|exclude|return|debug)_|^(echo|background|logprobs|stream|streaming|store|` +
+	`raw|strict|verbose|debug|details|partial|prefix|watermark|safe_prompt|enable_search|use_beam_search|early_stopping|drop_params|` +
+	`continue_final_message|include_stop_str_in_output|include_usage|post_sampling_probs|penalize_(newline|nl)|grammar_lazy|` +
+	`backend_sampling|logits_all|vocab_only|embedding_only|is_error|defer_loading)$`)
 
 // cachePrecision matches the names of other servers' settings for the precision of a context, which look like bookkeeping.
 var cachePrecision = regexp.MustCompile(`cache_(d?type|quant|bits|mode)`)
@@ -34,8 +36,8 @@ func checkUnknown(name, value string, known []string) error {
 			return fmt.Errorf("the field %.60s is not supported; did you mean %s?", name, other)
 		}
 	}
-	isOff := value == "false" && !slices.Contains(strings.Fields(onByDefault), plain)
 	snake := snakeCase(name)
+	isOff := value == "false" && offByDefault.MatchString(snake)
 	if isOff || (bookkeeping.MatchString(snake) && !cachePrecision.MatchString(snake)) {
 		return nil
 	}

@@ -2,6 +2,7 @@ package openai
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
@@ -40,8 +41,28 @@ type message struct {
 		Custom struct{ Name, Input string }
 		_      api.Harmless `fields:"type index extra_content"`
 	} `json:"tool_calls"`
-	// The last two repeat the reasoning, with the signatures of other servers.
-	_ api.Harmless `fields:"id annotations parsed reasoning_details thinking_blocks"`
+	// Details is OpenRouter's form of the reasoning, and Blocks is LiteLLM's.
+	Details []thought    `json:"reasoning_details"`
+	Blocks  []thought    `json:"thinking_blocks"`
+	_       api.Harmless `fields:"id annotations parsed"`
+}
+
+// A thought is a part of a past reply's reasoning. Its data is encrypted for another server.
+type thought struct {
+	Text, Summary, Thinking string
+	_                       api.Harmless `fields:"type id index format signature data"`
+}
+
+// reasoning returns the message's reasoning, which clients may repeat in several forms.
+func (m message) reasoning() string {
+	joined := func(parts []thought) string {
+		var text strings.Builder
+		for _, part := range parts {
+			text.WriteString(cmp.Or(part.Text, part.Thinking, part.Summary))
+		}
+		return text.String()
+	}
+	return cmp.Or(m.ReasoningContent, m.Reasoning, joined(m.Details), joined(m.Blocks))
 }
 
 // template is the field chat_template_kwargs, with which clients of llama-server and vLLM turn reasoning on and off.
@@ -68,7 +89,7 @@ func (r chatRequest) turn() (t api.Turn, err error) {
 		return t, err
 	}
 	for _, m := range r.Messages {
-		said := engine.Message{Role: m.Role, Name: m.Name, Reasoning: cmp.Or(m.ReasoningContent, m.Reasoning), CallID: m.CallID}
+		said := engine.Message{Role: m.Role, Name: m.Name, Reasoning: m.reasoning(), CallID: m.CallID}
 		for _, call := range m.Calls {
 			made := engine.Call{ID: call.ID, Name: call.Function.Name, Arguments: string(call.Function.Arguments)}
 			if call.Custom.Name != "" {
