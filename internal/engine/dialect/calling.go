@@ -67,6 +67,7 @@ func (t *Template) adoptDerivedCalls() bool {
 			calls: calls, call: call, argument: argument,
 			think: t.think, wrapper: t.wrapper, shortGap: t.shortGap, unknown: t.unknown, foreignTags: t.foreignTags, sampling: t.sampling,
 		}
+		trial.variant = trial.laterInList()
 		if withoutSpace(string(call)) == withoutSpace(string(t.call)) {
 			trial.variant = t.variant
 		}
@@ -101,7 +102,7 @@ func (t *Template) readsBack(arguments string) bool {
 	tools := toolsOf([]engine.Tool{{Name: probe, Parameters: json.RawMessage(probedParameters)}})
 	prompt := t.renderCall(arguments)
 	for _, form := range []pattern{t.call, cmp.Or(t.variant, t.call)} {
-		for _, rest := range strings.Split(prompt, form.opening())[1:] {
+		for _, rest, found := strings.Cut(prompt, form.opening()); found; _, rest, found = strings.Cut(rest, form.opening()) {
 			if call, _ := t.readCall(form.opening()+rest, tools, t.isBare()); call != nil && isSameJSON(call.Arguments, arguments) {
 				return true
 			}

@@ -69,7 +69,12 @@ func (t *Template) constraint(want demands, from section) (string, error) {
 }
 
 func (d dialect) callGrammar(b *grammar.Builder, tool tool) (grammar.Expr, error) {
-	slots := map[string]grammar.Expr{"$NAME": grammar.Literal(tool.Name), "$INDEX": "[0-9]{1,4}"}
+	slots := map[string]grammar.Expr{"$NAME": grammar.Literal(tool.Name), "$INDEX": "[0-9]{1,4}", "$ID": "[a-zA-Z0-9_.:-]{1,80}"}
+	if strings.Contains(string(d.call), "$KEYWORDS") {
+		arguments, err := b.Keywords(tool.schema())
+		slots["$KEYWORDS"] = arguments
+		return d.call.grammar(slots), err
+	}
 	if d.argument == "" {
 		arguments, err := b.SchemaWithQuote(tool.schema(), d.quote)
 		slots["$JSON"] = arguments

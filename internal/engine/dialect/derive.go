@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/grammar"
 )
 
 const tagShape = `<[^<>\s]+>|\[/?[A-Z_]+\]`
@@ -18,6 +19,8 @@ var (
 	unit = regexp.MustCompile(tagShape + `|\w+|\s+|.`)
 	// firstWord matches the tag or the word with which a text begins.
 	firstWord = regexp.MustCompile(`^(` + tagShape + `|\S+)`)
+	// probedID matches the ids of the calls from which markup is derived.
+	probedID = regexp.MustCompile(`functions\.f:[01]`)
 	// enclosedReasoning matches the reasoning and the content of deriveThink's reply, and captures the tags around the former.
 	enclosedReasoning = regexp.MustCompile(`(` + tagShape + `)\s*` + probe + `thought\s*(` + tagShape + `)\s*` + probe + `said`)
 )
@@ -37,8 +40,9 @@ func (t *Template) deriveThink() (_ pair, found bool) {
 // deriveCalls returns the markup in which the template writes calls. Whatever comes before or after each of two calls belongs
 // to a call's pattern, and the rest encloses them both.
 func (t *Template) deriveCalls() (calls pair, call, argument pattern, found bool) {
-	texts := strings.Split(t.renderReplyOfCalls(), probe+"name")
-	if len(texts) != 3 || strings.Contains(strings.Join(texts, ""), "$") {
+	reply := t.renderReplyOfCalls()
+	texts := strings.Split(probedID.ReplaceAllLiteralString(reply, "$ID"), probe+"name")
+	if len(texts) != 3 || strings.Contains(reply, "$") {
 		return calls, "", "", false
 	}
 	head := texts[0]
@@ -48,11 +52,17 @@ func (t *Template) deriveCalls() (calls pair, call, argument pattern, found bool
 	end := sharedStart(strings.TrimSuffix(link, start), tail)
 	calls = pair{strings.TrimSpace(strings.TrimSuffix(head, start)), strings.TrimSpace(strings.TrimPrefix(tail, end))}
 
-	onlySpaceDivides := strings.TrimSpace(link[len(end):len(link)-len(start)]) == ""
+	divider := strings.TrimSpace(link[len(end) : len(link)-len(start)])
+	isList := divider == "," && strings.HasSuffix(calls.open, "[") && strings.HasPrefix(calls.end, "]") && argument == ""
+	if isList {
+		// The bracket opens the first call, so that the pattern begins with a text. See laterInList.
+		calls.open = trimRight(strings.TrimSuffix(calls.open, "["))
+		start = "[" + start
+	}
 	opensWithTag := strings.IndexAny(trimLeft(start), "<[") == 0 && strings.IndexAny(trimLeft(head), "<[") == 0
 	closes := argument == "" || strings.TrimSpace(end) != ""
 	isBalanced := (calls.open == "") == (calls.end == "")
-	if isReadable := onlySpaceDivides && opensWithTag && closes && isBalanced; !found || !foundAgain || !isReadable {
+	if isReadable := (divider == "" || isList) && opensWithTag && closes && isBalanced; !found || !foundAgain || !isReadable {
 		return calls, "", "", false
 	}
 	// A grammar joins the enclosing tags and the call, so the call has the white space between them.
@@ -62,6 +72,14 @@ func (t *Template) deriveCalls() (calls pair, call, argument pattern, found bool
 		end = ""
 	}
 	return calls, pattern(start + "$NAME" + arguments + end), argument, true
+}
+
+// laterInList returns the pattern of a call after the first, if derived calls stand in a list, and otherwise "".
+func (d dialect) laterInList() pattern {
+	if later, isFirst := strings.CutPrefix(trimLeft(string(d.call)), "["); isFirst && strings.HasPrefix(d.calls.end, "]") {
+		return pattern(later)
+	}
+	return ""
 }
 
 // renderReplyOfCalls returns what the model would write to make two calls of plainArguments, or "" if that is unclear. It is
@@ -87,20 +105,22 @@ func (t *Template) renderReplyOfCalls() string {
 	called, _, showsResult := strings.Cut(called, probe+"result")
 	reply, begins := strings.CutPrefix(called, trimRight(before))
 	reply, _, ends := strings.Cut(reply, endOfTurn)
-	// The model would have to make up an ID, and the patterns have no slot for one.
-	if !showsResult || !begins || !ends || strings.Contains(reply, "functions.f:") {
+	if !showsResult || !begins || !ends {
 		return ""
 	}
 	return reply
 }
 
 // cutArguments reads plainArguments from the text after a tool's name. It returns the pattern from there to their end, the
-// pattern of one argument unless they are in JSON, and the rest of the text.
+// pattern of one argument unless they are in JSON or as Python has them, and the rest of the text.
 func cutArguments(text string) (arguments string, argument pattern, rest string, found bool) {
 	if at := strings.IndexByte(text, '{'); at >= 0 {
 		if length, _ := spanOfJSON(text[at:]); isSameJSON(text[at:][:length], plainArguments) {
 			return text[:at] + "$JSON", "", text[at+length:], true
 		}
+	}
+	if object, rest, ok := grammar.CutKeywords(text); ok && isSameJSON(object, plainArguments) {
+		return "$KEYWORDS", "", rest, true
 	}
 	// These are the texts before the first key, its value, the second key and its value, and after that.
 	texts := plainArgumentsPart.Split(text, -1)

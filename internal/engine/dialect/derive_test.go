@@ -21,6 +21,15 @@ func newFamilies() map[string]llamatest.Markup {
 		},
 		"JSON after a name": {Think: "<think>", EndThink: "</think>", Call: "<call>NAME\nJSON</call>"},
 		"JSON with no end":  {Think: "[THINK]", EndThink: "[/THINK]", Call: "[TOOL_CALLS]NAME[WITH]JSON"},
+		"an id in each call": {
+			Think: "<think>", EndThink: "</think>", Call: "<|call|>{{ c.id }}<|name|>NAME<|arguments|>JSON<|end_call|>",
+		},
+		"an id in a tag": {Think: "<think>", EndThink: "</think>", Open: "<calls>", End: "</calls>", Call: `<call id="{{ c.id }}">NAME JSON</call>`},
+		"a list of JSON": {
+			Think: "<think>", EndThink: "</think>", Open: "<calls>[", End: "]</calls>", Call: `{"name": "NAME", "arguments": JSON}` + llamatest.Comma,
+		},
+		"Python's call":  {Think: "<think>", EndThink: "</think>", Call: "<call>NAME(ARGUMENTS)</call>", Argument: "KEY={{ v | tojson }}" + llamatest.Comma},
+		"a list of them": llamatest.InPython,
 		"JSON within an object": {
 			Think: "<think>", EndThink: "</think>", Open: "<|calls|>", End: "<|end_calls|>", Call: `<|call|>{"tool": "NAME", "input": JSON}<|end_call|>`,
 		},
@@ -42,7 +51,7 @@ func TestTheCallsOfANewFamilyAreReadExactly(t *testing.T) {
 				t.Fatalf("the tools or their results are not in:\n%s", whole)
 			}
 			m.expect(t, req, reply, engine.Message{Reasoning: "Hm.", Content: "So.", Calls: calls})
-			m.expectFailure(t, req, strings.Replace(reply, "write", "erase", 1), errBrokenCall)
+			m.expectFailure(t, req, strings.ReplaceAll(reply, "write", "erase"), errBrokenCall)
 			m.expectContent(t, req, "Paris.")
 
 			_, written, _ := strings.Cut(reply, "So.")
@@ -90,12 +99,11 @@ func TestMarkupIsDerivedHoweverATurnBeginsAndEnds(t *testing.T) {
 
 func TestMarkupThatCannotBeDerivedIsRefused(t *testing.T) {
 	for _, markup := range []llamatest.Markup{
-		{Call: "<call id={{ c.id }}>NAME JSON</call>"},
 		{Call: "<call number={{ loop.index }}>NAME JSON</call>"},
 		{Call: "call NAME with JSON\n"},
 		{Call: "<call>NAME(ARGUMENTS)</call>", Argument: "KEY=VALUE, "},
 		{Call: "<call>NAME ARGUMENTS</call>", Argument: "<KEY>VALUE</KEY>"},
-		{Open: "<calls>[", Call: `{"name": "NAME", "arguments": JSON}{{ "" if loop.last else ", " }}`, End: "]</calls>"},
+		{Call: "<call>NAME(ARGUMENTS)</call>", Argument: `KEY="VALUE", `},
 	} {
 		wantRefused(t, markup.Template(), engine.Request{Messages: hello, Tools: tools}, "Offer it no tools")
 	}

@@ -165,7 +165,7 @@ func (p *Parser) MarkupAround(call engine.Call) (before, after string) {
 	if !d.hasOwnCallTags() {
 		return "", ""
 	}
-	before, after, _ = strings.Cut(strings.Replace(string(d.call), "$JSON", "$ARGUMENTS", 1), "$ARGUMENTS")
+	before, after, _ = strings.Cut(strings.NewReplacer("$JSON", "$ARGUMENTS", "$KEYWORDS", "$ARGUMENTS").Replace(string(d.call)), "$ARGUMENTS")
 	return "\n\n" + unmarked(d.calls.open+pattern(before).write(call, 0)), unmarked(after) + "\n"
 }
 

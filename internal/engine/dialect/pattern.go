@@ -17,6 +17,8 @@ import (
 //
 //	$NAME       the tool's name
 //	$INDEX      the call's number
+//	$ID         an id that the model makes up for the call, which means nothing
+//	$KEYWORDS   all the arguments, in parentheses, as Python's keyword arguments
 //	$JSON       all the arguments, as a JSON object
 //	$ARGUMENTS  all the arguments, each by the dialect's pattern for one
 //	$KEY        an argument's name
@@ -31,6 +33,9 @@ var patternPart = regexp.MustCompile(`\$[A-Z]+|[^$]+`)
 
 // callID matches an id that a model has made up for its call, in JSON. It means nothing to a client.
 var callID = regexp.MustCompile(`^("[\w.:-]*"|\d+)$`)
+
+// bareID matches what may stand in an $ID slot.
+var bareID = regexp.MustCompile(`^\s*[\w.:-]*`)
 
 // typeWords lists what may stand in a $TYPE slot.
 var typeWords = strings.Fields("true false string number integer boolean object array null")
@@ -116,6 +121,13 @@ func (r *reader) match(p pattern) bool {
 			ok = r.name()
 		case "$INDEX":
 			ok = r.word(part) && strings.Trim(r.slots[part], "0123456789") == ""
+		case "$ID":
+			r.rest = r.rest[len(bareID.FindString(r.rest)):]
+			ok = true
+		case "$KEYWORDS":
+			var object string
+			object, r.rest, ok = grammar.CutKeywords(r.rest)
+			r.slots["$JSON"] = unmarked(object)
 		case "$TYPE":
 			ok = r.word(part) && slices.Contains(typeWords, r.slots[part])
 		case "$KEY":

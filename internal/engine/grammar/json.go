@@ -58,6 +58,8 @@ type compiler struct {
 	depth      int
 	// quote is the tag on both sides of a string, or empty for JSON.
 	quote string
+	// keywords means that the outermost object is written as Python's keyword arguments.
+	keywords bool
 }
 
 func (b *Builder) compiler(s *Schema) *compiler {
@@ -173,7 +175,11 @@ func (c *compiler) object(s shape) *tail {
 	// Build the tails from the last property to the first. The tail in opening matches the
 	// remaining properties when none has been written yet. The tail in following matches them when
 	// one has, so that each needs a comma before it.
-	opening := c.tail(`ws "}"`, nil, nil)
+	open, end := Expr(`"{" ws`), Expr(`ws "}"`)
+	if c.inKeywords() {
+		open, end = Literal("("), Literal(")")
+	}
+	opening := c.tail(end, nil, nil)
 	following := opening
 	if other := c.otherMember(s); other != never {
 		following = c.tail(c.Any(Sequence(`"," ws`, other)), following, nil)
@@ -183,7 +189,7 @@ func (c *compiler) object(s shape) *tail {
 	for _, name := range slices.Backward(names) {
 		pair := never
 		if c.isAllowedName(s, name) {
-			pair = Sequence(c.key(name), `":" ws`, c.value(s.property(name)...))
+			pair = Sequence(c.key(name), c.value(s.property(name)...))
 		}
 		next := following
 		if required[name] {
@@ -193,7 +199,7 @@ func (c *compiler) object(s shape) *tail {
 		opening = c.tail(pair, next, opening)
 		following = c.tail(Sequence(`"," ws`, pair), next, following)
 	}
-	return c.tail(`"{" ws`, opening, nil)
+	return c.tail(open, opening, nil)
 }
 
 // otherMember returns an expression for a member that an object's shape does not declare.
@@ -203,7 +209,7 @@ func (c *compiler) otherMember(s shape) Expr {
 		return never
 	}
 	keys := c.shapes(s.gather(func(n *node) *node { return n.keyNames }))
-	return c.name(Sequence(c.otherKey(keys), `":" ws`, c.value(nodes...)))
+	return c.name(Sequence(c.otherKey(keys), c.value(nodes...)))
 }
 
 func (c *compiler) isAllowedName(s shape, name string) bool {

@@ -34,25 +34,30 @@ func (c *compiler) anyValue() Expr {
 	return value
 }
 
-// key returns an expression for the name of a declared member.
+// key returns an expression for what comes before the value of a declared member.
 func (c *compiler) key(name string) Expr {
 	switch {
+	case c.inKeywords():
+		return Literal(name + "=")
 	case c.quote == "":
-		return Literal(Quote(name))
-	case isPlainKey(name):
-		return Literal(name)
+		name = Quote(name)
+	case !isPlainKey(name):
+		name = c.quote + name + c.quote
 	}
-	return Literal(c.quote + name + c.quote)
+	return Sequence(Literal(name), `":" ws`)
 }
 
-// otherKey returns an expression for the name of a member that is not declared, given the shapes of such names.
+// otherKey is like key, for a member that is not declared, given the shapes of such members' names.
 func (c *compiler) otherKey(shapes []shape) Expr {
-	quoted := c.ofKinds(shapes, []string{"string"})
+	if c.inKeywords() {
+		return `[a-zA-Z_] [a-zA-Z0-9_]* "="`
+	}
+	name := c.ofKinds(shapes, []string{"string"})
 	isFree := func(s shape) bool { return len(s) == 0 }
 	if c.quote != "" && slices.ContainsFunc(shapes, isFree) {
-		return OneOf(plainKey, quoted)
+		name = OneOf(plainKey, name)
 	}
-	return quoted
+	return Sequence(name, `":" ws`)
 }
 
 // constant returns an expression for one value, which is given in valid JSON.
@@ -82,7 +87,7 @@ func (c *compiler) constant(raw json.RawMessage) Expr {
 		var members map[string]json.RawMessage
 		_ = json.Unmarshal(raw, &members)
 		for _, name := range slices.Sorted(maps.Keys(members)) {
-			add(c.key(name), Literal(":"), c.constant(members[name]))
+			add(c.key(name), c.constant(members[name]))
 		}
 		return Sequence(Literal("{"), Sequence(parts...), Literal("}"))
 	}

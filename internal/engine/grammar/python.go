@@ -15,6 +15,46 @@ var (
 	pythonStringPart = regexp.MustCompile(`\\(?:x[[:xdigit:]]{2}|u[[:xdigit:]]{4}|U[[:xdigit:]]{8}|[0-7]{1,3}|.)|[^\\]+`)
 )
 
+// CutKeywords reads keyword arguments in parentheses, as Python has them, from the start of text. It returns them as a JSON object,
+// and the text after them.
+func CutKeywords(text string) (object, rest string, ok bool) {
+	if !strings.HasPrefix(text, "(") {
+		return "", text, false
+	}
+	tokens := []string{"{"}
+	for rest = text[1:]; ; {
+		at := pythonToken.FindStringIndex(rest)
+		if at == nil {
+			return "", text, false
+		}
+		token := rest[at[0]:at[1]]
+		rest = rest[at[1]:]
+		switch last := len(tokens) - 1; {
+		case token == ")":
+			object, ok = fromPython(strings.Join(tokens, " ") + "}")
+			return object, rest, ok
+		case token == "=" && isPlainKey(tokens[last]):
+			tokens[last] = Quote(tokens[last]) + ":"
+		default:
+			tokens = append(tokens, token)
+		}
+	}
+}
+
+// Keywords is like Schema, for the form that CutKeywords reads. The values are in JSON.
+func (b *Builder) Keywords(s *Schema) (Expr, error) {
+	c := b.compiler(s)
+	c.keywords = true
+	arguments := c.ofKinds(c.shapes([]*node{s.root}), []string{"object"})
+	if arguments == never {
+		c.note(errImpossible)
+	}
+	return arguments, c.err
+}
+
+// inKeywords reports whether the object that is being compiled is written as keyword arguments.
+func (c *compiler) inKeywords() bool { return c.keywords && c.depth == 0 }
+
 // fromPython returns the JSON of a list or a dictionary that text spells as Python does, if it spells one.
 func fromPython(text string) (value string, ok bool) {
 	tokens := pythonToken.FindAllString(text, -1)

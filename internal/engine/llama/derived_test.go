@@ -9,7 +9,8 @@ import (
 
 func TestARandomModelOfANewFamilyMakesTheCallThatItMust(t *testing.T) {
 	t.Parallel()
-	for _, markup := range []llamatest.Markup{llamatest.LikeMiniMax, llamatest.LikeHy3} {
+	withID := llamatest.Markup{Call: "<|begin_call|>{{ c.id }}<|name|>NAME<|arguments|>JSON<|end_call|>"}
+	for _, markup := range []llamatest.Markup{llamatest.LikeMiniMax, llamatest.LikeHy3, llamatest.InPython, withID} {
 		req := wild(ask("Hi"), 1)
 		req.Tools = []engine.Tool{weather}
 		req.MustCall = true

@@ -23,6 +23,15 @@ var (
 	}
 )
 
+// Comma divides a Markup's calls, or their arguments.
+const Comma = `{{ "" if loop.last else ", " }}`
+
+// InPython writes a list of calls as Python would, between LFM2's tags.
+var InPython = Markup{
+	Think: "<think>", EndThink: "</think>", Open: "<|tool_call_start|>[", End: "]<|tool_call_end|>",
+	Call: "NAME(ARGUMENTS)" + Comma, Argument: "KEY={{ v | tojson if v is string else v }}" + Comma,
+}
+
 // Template returns a chat template that writes the markup.
 func (m Markup) Template() string {
 	argument := strings.NewReplacer("KEY", "{{ k }}", "VALUE", "{{ v if v is string else v | tojson }}").Replace(m.Argument)
