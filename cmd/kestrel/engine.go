@@ -71,6 +71,12 @@ func (e *engineFlags) declareProjector(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&e.projector, "mmproj", "", "the `GGUF` file of the projector by which the model sees pictures")
 }
 
+// isMissing reports whether llama.cpp could be installed here, and has not been.
+func (e *engineFlags) isMissing() bool {
+	_, err := libs.Find(e.dir)
+	return errors.Is(err, libs.ErrNotInstalled)
+}
+
 func (e *engineFlags) llamaConfig(log *slog.Logger) llama.Config {
 	return llama.Config{
 		ChildArgs: []string{"engine", "child"}, ProjectorFile: e.projector, Log: log, KeepAlive: engine.Optional[time.Duration](e.keepAlive), SavedContextBytes: int64(e.savedContexts),
@@ -211,8 +217,7 @@ func installPictures(ctx context.Context, env *environment, file, dir string) (e
 // offerEngine asks whether to install the named engine, if that is missing and a user is at the terminal. When it cannot
 // ask, it does nothing, and the first chat's error says how to install the engine.
 func offerEngine(ctx context.Context, env *environment, name string) error {
-	_, missing := libs.Find(env.node.engine.dir)
-	needed := name == manifest.EngineLlama && errors.Is(missing, libs.ErrNotInstalled)
+	needed := name == manifest.EngineLlama && env.node.engine.isMissing()
 	canOffer := env.whyStopped() == "" && env.canAsk()
 	if !needed || !canOffer {
 		return nil
@@ -222,6 +227,7 @@ func offerEngine(ctx context.Context, env *environment, name string) error {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case err != nil || !strings.HasPrefix("yes", answer):
+		_, missing := libs.Find(env.node.engine.dir)
 		return missing
 	}
 	return installEngine(ctx, env, engineInstall{})

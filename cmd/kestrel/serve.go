@@ -147,6 +147,9 @@ func serveVolunteer(ctx context.Context, env *environment, p *volunteer.Process,
 		},
 		Overrides: env.overrides(),
 		Donation:  env.donation,
+
+		InstallEngine: func(ctx context.Context) error { return installEngine(ctx, env, engineInstall{}) },
+		LacksEngine:   env.node.engine.isMissing,
 	}.Mount(mux)
 	httpd.MountAPIs(mux, p.Backend(running, chatter))
 	// The control socket must open before the page does, because the page changes settings through it, as other commands do.

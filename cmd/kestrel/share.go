@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/httpd/release"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -158,6 +159,9 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 				m, err := s.publisher.publish(ctx, folder, model)
 				if err == nil {
 					env.note("Published %s.", m.Name)
+				}
+				if err == nil && m.Engine == manifest.EngineLlama && env.node.engine.isMissing() {
+					env.note("Your friends will need npm to download llama.cpp. To spare them that, run `kestrel engine install`, and share again.")
 				}
 				return err
 			})

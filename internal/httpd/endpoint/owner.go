@@ -7,12 +7,12 @@ import (
 	"path"
 )
 
-// isOwnersOnly reports whether a request removes or downloads a model, joins a swarm, or changes a limit.
+// isOwnersOnly reports whether a request removes or downloads a model, joins a swarm, installs llama.cpp, or changes a limit.
 func isOwnersOnly(r *http.Request) bool {
 	switch path.Clean(r.URL.Path) {
 	case "/api/delete", "/api/pull", "/ui/remove", "/ui/join":
 		return true
-	case "/ui/limits", "/ui/donation":
+	case "/ui/limits", "/ui/donation", "/ui/engine":
 		return r.Method != http.MethodGet
 	case "/ui/idle":
 		return r.FormValue("goal") != "likely" // The page asks for that much by itself, for any chat.

@@ -38,6 +38,7 @@ func TestOnlyTheOwnerDeletesWeightsWithoutAKey(t *testing.T) {
 		{nobody, "POST /api/pull", "403"},
 		{nobody, "POST /ui/remove", "403"},
 		{nobody, "POST /ui/donation", "403"},
+		{nobody, "POST /ui/engine", "403"},
 		{nobody, "DELETE /ui/donation", "403"},
 		{owner, "POST /api/chat", "200"},
 		{nobody, "POST /api/chat", "202"}, // It is let in, as a guest.

@@ -2,6 +2,8 @@ package web
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,6 +11,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/chromedp/chromedp"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
@@ -103,4 +107,29 @@ func TestThePageSaysThatTheSwarmRunsANewerVersion(t *testing.T) {
 	swarm.StartTracker(node.Config{DataDir: swarm.TrackerDir(), Listen: addr, Build: "0.10.0+1a2b3c4d"})
 	page := browse(t, serve(t, "", volunteerSite(swarm.StartChatter(node.Config{Build: "0.9.0"}))))
 	page.await("#newer", "textContent", "runs Kestrel 0.10.0, which is newer")
+}
+
+func TestThePageOffersToInstallTheEngine(t *testing.T) {
+	t.Parallel()
+	swarm := nodetest.Publish(t, "../../../models/fledgling.gguf", publish.Options{Name: "fledgling"})
+	n := swarm.StartChatter(node.Config{})
+	var tries atomic.Int32
+	mux := http.NewServeMux()
+	mux.Handle("/", volunteerSite(n))
+	Controls{
+		Settings:    func(context.Context) (map[string]string, error) { return nil, nil },
+		LacksEngine: func() bool { return tries.Load() < 2 },
+		InstallEngine: func(context.Context) error {
+			if tries.Add(1) == 1 {
+				return errors.New("that needs npm")
+			}
+			return nil
+		},
+	}.Mount(mux)
+	page := browse(t, serve(t, "", mux))
+	page.await("#engine", "hidden.toString()", "false")
+	page.do(chromedp.Click("#install"))
+	page.await("#install-refusal", "textContent", "needs npm")
+	page.do(chromedp.Click("#install"))
+	page.await("#engine", "hidden.toString()", "true")
 }

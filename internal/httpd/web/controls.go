@@ -13,7 +13,7 @@ import (
 )
 
 // Controls serves the actions on the volunteer's page: chatting, starting a background download, removing a model,
-// donating, and changing limits.
+// donating, changing limits, and installing llama.cpp.
 type Controls struct {
 	// API answers OpenAI's chat completions.
 	API http.Handler
@@ -30,6 +30,9 @@ type Controls struct {
 	Overrides map[string]string
 	// Donation is nil if the process cannot start or stop donating.
 	Donation Donation
+	// InstallEngine downloads llama.cpp, and LacksEngine reports whether that is needed. Both may be nil.
+	InstallEngine func(context.Context) error
+	LacksEngine   func() bool
 }
 
 // Donation starts and stops the donating of disk.
@@ -58,6 +61,10 @@ func (c Controls) Mount(mux *http.ServeMux) {
 	mux.Handle("POST /ui/limits", jsonHandler(c.setLimit))
 	mux.Handle("POST /ui/remove", jsonHandler(c.remove))
 	mux.Handle("GET /ui/donation", jsonHandler(c.donation))
+	mux.Handle("GET /ui/engine", jsonHandler(func(*http.Request) (any, error) { return c.LacksEngine != nil && c.LacksEngine(), nil }))
+	if c.InstallEngine != nil {
+		mux.Handle("POST /ui/engine", jsonHandler(func(r *http.Request) (any, error) { return nil, c.InstallEngine(r.Context()) }))
+	}
 	if c.Donation != nil {
 		mux.Handle("POST /ui/donation", jsonHandler(c.donate))
 		mux.Handle("DELETE /ui/donation", jsonHandler(func(r *http.Request) (any, error) { return nil, c.Donation.Stop(r.Context()) }))

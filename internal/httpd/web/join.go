@@ -14,6 +14,7 @@ func Join(join func(ctx context.Context, text string) (key string, _ error)) htt
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, assets, "assets/join.html") })
 	mux.Handle("GET /assets/", http.FileServerFS(assets))
+	mux.HandleFunc("GET /ui/state", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 	mux.Handle("POST /ui/join", http.MaxBytesHandler(jsonHandler(func(r *http.Request) (any, error) {
 		return join(r.Context(), r.FormValue("invite"))
 	}), maxInviteBytes))

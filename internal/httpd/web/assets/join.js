@@ -6,8 +6,8 @@ import { ask, byId, plain, poll } from "./page.js";
 const invite = /** @type {HTMLTextAreaElement} */ (byId("invite"));
 const button = /** @type {HTMLButtonElement} */ (byId("join-button"));
 
-// Only the volunteer's page has ui/state, and nothing answers while it starts.
-poll(() => ask("ui/state", {}).then(() => location.reload(), () => {}), () => 500);
+// Only the volunteer's page has anything in ui/state, and nothing answers while it starts.
+poll(() => ask("ui/state", {}).then(({ status }) => void (status === 200 && location.reload()), () => {}), () => 500);
 
 invite.onkeydown = (/** @type {KeyboardEvent} */ event) => {
   if (event.key !== "Enter" || event.isComposing) return;

@@ -66,6 +66,9 @@ let selected = new Selection("");
 let isReplying = false;
 // promptBytes is the length of the prompt that the forecast is for.
 let promptBytes = 0;
+// lacksEngine says whether llama.cpp has yet to be installed. It is null until the node has answered.
+/** @type {boolean | null} */
+let lacksEngine = null;
 
 const listed = () => machine.models.find(({ name }) => name === selected.name);
 
@@ -78,6 +81,7 @@ const map = new SliceMap(byId("map"), byId("legend"), [
 
 const refreshGridNow = poll(refreshGrid, () => (isReplying ? 300 : 1500));
 const refreshForecastNow = poll(refreshForecast, () => 1500);
+const refreshEngineNow = poll(refreshEngine, () => 1500);
 
 /**
  * select says which model is selected, and whether a reply is in progress. Call it when either changes, or another conversation is opened.
@@ -158,6 +162,20 @@ async function refreshForecast() {
   draw();
 }
 
+async function refreshEngine() {
+  if (lacksEngine === false) return;
+  lacksEngine = await get("ui/engine").catch(() => lacksEngine);
+  draw();
+}
+
+byId("install").onclick = async () => {
+  const button = /** @type {HTMLButtonElement} */ (byId("install"));
+  button.disabled = true;
+  byId("install-refusal").textContent = await ask("ui/engine", { method: "POST" }).then(() => "", plain);
+  button.disabled = false;
+  refreshEngineNow();
+};
+
 /**
  * setIdleGoal sets how much of the selected model is downloaded in the background, while the link is idle.
  * @param {string} goal
@@ -196,6 +214,7 @@ function draw() {
   const isWithdrawn = !model && machine.withdrawn.includes(selected.name);
   const about = [model?.description, model?.license && `Licence: ${model.license}`].filter(Boolean).join(" · ");
   byId("about").textContent = isWithdrawn ? "The operator has withdrawn this model. Only what is on this machine works." : about;
+  byId("engine").hidden = !lacksEngine || model?.engine !== "llama";
   byId("map").style.visibility = grid ? "" : "hidden";
   byId("legend").style.visibility = grid ? "" : "hidden";
   // A donor's process starts its chatter only on demand, and until then cannot see the slices that chats have only begun.
@@ -234,7 +253,7 @@ function describeForecast(model, grid, f) {
     notes.push("This model is synthetic, for testing: its replies are meaningless words.");
   } else if (!f) {
     notes.push(`A first chat is likely to need ${bytes(grid.first_reply_bytes)} of this model by the end of its reply.`);
-  } else if (f.first) {
+  } else if (f.first && !isReplying && grid.local_slices < model.slices) {
     const download = (/** @type {number} */ n) => `${bytes(n)} (about ${duration(n / f.bytes_per_s)})`;
     notes.push(`A first chat is likely to download ${download(f.first_token_bytes)} before its first token,`,
       `and ${download(f.first_reply_bytes)} by the end of its reply. Later chats reuse that.`);
