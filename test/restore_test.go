@@ -70,6 +70,92 @@ func TestHostIsEnoughAfterARestore(t *testing.T) {
 	}
 }
 
+// snapshot sets the server's very files aside, so that they keep their times, and goes on with a copy. The result puts them back.
+func (s *swarm) snapshot() (rollBack func()) {
+	stop := func() {
+		s.seed.kill()
+		s.tracker.kill()
+	}
+	stop()
+	aside := filepath.Join(s.t.TempDir(), "snapshot")
+	check(s.t, os.Rename(s.operator.data, aside))
+	check(s.t, os.CopyFS(s.operator.data, os.DirFS(aside)))
+	s.startTracker("--new-swarm")
+	s.startSeed()
+	return func() {
+		stop()
+		check(s.t, errors.Join(os.RemoveAll(s.operator.data), os.Rename(aside, s.operator.data)))
+	}
+}
+
+func TestHostIsEnoughAfterARollbackAndSignsForNoRevokedPublisher(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	alice := newMachine(t)
+	alice.run("join", strings.TrimSpace(s.operator.run("invite", "alice", "--publishes", model)))
+	s.awaitCatalog()
+	rollBack := s.snapshot()
+	witness := s.volunteer()
+	donating := witness.donate(2)
+	s.operator.run("invite", "--revoke", "alice")
+	last := s.catalog().Stamp()
+	eventually(t, "the donor has the revocation", func() bool { return s.heard(witness, wire.Donor).Stamp() == last })
+	donating.kill()
+	rollBack()
+
+	// This tracker is sure at once, as any is after two minutes with only the publisher's donor.
+	s.startTracker("--new-swarm")
+	s.seed = s.operator.daemon("seed")
+	alice.donate(1)
+	eventually(t, "the seed refuses for want of a witness", func() bool {
+		asking := alice.begin("withdraw", model)
+		asking.fail()
+		return strings.Contains(asking.stderr.String(), "two donors")
+	})
+	s.seed.kill()
+	s.tracker.kill()
+
+	s.operator.daemon("host")
+	witness.donate(2)
+	eventually(t, "the folder has the revocation", func() bool { return s.catalog().Stamp() == last })
+	alice.begin("withdraw", model).fail()
+	s.volunteer().beginChat().wantReply(s.want)
+	wantWords(t, s.operator.run("catch-up"), "- leave for invite")
+}
+
+func TestARestartedServerSignsForAPublisherOnceTwoDonorsBearItOut(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	alice := newMachine(t)
+	alice.run("join", strings.TrimSpace(s.operator.run("invite", "alice", "--publishes", model)))
+	s.seed.kill()
+	s.seed = s.operator.daemon("seed")
+	alice.donate(1)
+	s.donor(1)
+	eventually(t, "the seed signs", func() bool { return alice.begin("withdraw", model).wait() == 0 })
+	if c := s.catalog(); len(c.Models) > 0 {
+		t.Errorf("the catalogue lists %v", c.Models)
+	}
+}
+
+func TestAServerThatIsNotInDoubtTakesNoThiefsChange(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	s.seed.kill()
+	s.tracker.kill()
+	host := s.operator.daemon("host")
+	s.operator.run("ban", "198.51.100.0/24")
+	own := s.catalog().Stamp()
+	thief := newMachine(t)
+	check(t, os.CopyFS(filepath.Join(thief.data, "operator"), os.DirFS(filepath.Join(s.operator.data, "operator"))))
+	thief.run("ban", "--lift", "198.51.100.0/24")
+	eventually(t, "the server has noticed", func() bool { return strings.Contains(host.stderr.String(), "behind the swarm") })
+	s.operator.begin("withdraw", model).fail("rotate-key --stolen")
+	if s.catalog().Stamp() != own {
+		t.Error("the folder has taken the thief's change")
+	}
+}
+
 // The whole server is restored from a backup that lacks a ban, and signs before it has heard from the swarm.
 func TestChangesInARestoredFolderUndoNothing(t *testing.T) {
 	t.Parallel()

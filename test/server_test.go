@@ -12,9 +12,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -300,4 +302,60 @@ func TestASuccessorThatWasAwayKeepsTheBansThatItMissed(t *testing.T) {
 	if banned := s.heard(heir, wire.Tracker).BannedNetworks; len(banned) != 1 {
 		t.Errorf("the successor bans %v", banned)
 	}
+}
+
+// awayHeir returns a successor and its donor's peer. The successor has been off since the operator withdrew the model, and the server is gone.
+func awayHeir(t *testing.T) (s *swarm, heir, peer *machine, peersDonor *daemon) {
+	s = newReadySwarm(t)
+	heir, peer = newMachine(t), s.volunteer()
+	listen, err := loopback.FreeAddr()
+	check(t, err)
+	peer.env = append(peer.env, "KESTREL_LISTEN="+listen)
+	peersDonor = peer.donate(2)
+	s.awaitCopies(1, 1)
+	heir.run("join", s.invite.String())
+	s.operator.run("successor", strings.TrimSpace(heir.run("successor")))
+	heir.beginChat().wantReply(s.want)
+	eventually(t, "the heir remembers the donor", func() bool {
+		heir.run("list")
+		remembered := node.RememberedPeers(filepath.Join(heir.data, wire.Chatter.String()), s.invite.Root)
+		return slices.ContainsFunc(remembered, func(p wire.Peer) bool { return p.ID == peersDonor.ID })
+	})
+	s.operator.run("withdraw", model)
+	eventually(t, "the donor has heard", func() bool { return s.heard(peer, wire.Donor).Stamp() == s.catalog().Stamp() })
+	s.seed.kill()
+	s.tracker.kill()
+	return s, heir, peer, peersDonor
+}
+
+func TestASuccessorThatWasAwayAsksTheDonorsWhenTheServerIsGone(t *testing.T) {
+	t.Parallel()
+	_, heir, _, _ := awayHeir(t)
+	heir.run("successor", "--take-over", "127.0.0.1:1")
+	if c, err := folderOf(t, heir).Catalog(); err != nil || len(c.Models) > 0 {
+		t.Errorf("the successor lists %v: %v", c.Models, err)
+	}
+}
+
+func TestASuccessorWhomNobodyAnswersStopsUnlessForcedAndThenHearsWhatItLacks(t *testing.T) {
+	t.Parallel()
+	s, heir, peer, peersDonor := awayHeir(t)
+	peersDonor.kill()
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	heir.begin("successor", "--take-over", addr).fail("no tracker, seed or donor answers", "--force")
+	heir.run("successor", "--take-over", addr, "--force")
+	host := heir.daemon("host")
+
+	// The donor refuses the successor's catalogue, as it would from a stand-in. It has no invite that names the new tracker.
+	envelope, err := folderOf(t, heir).Envelope()
+	check(t, err)
+	library, err := metadata.Open(filepath.Join(swarmdir.Find(filepath.Join(peer.data, wire.Donor.String()), s.invite.Root), swarmdir.Library), s.invite)
+	check(t, err)
+	if taken, err := library.Offer(envelope); taken || err != nil {
+		t.Fatalf("the donor has taken a catalogue that lacks the withdrawal: %v", err)
+	}
+	peer.donate(2)
+	eventually(t, "the successor hears of the withdrawal", func() bool { return strings.Contains(host.stderr.String(), "behind the swarm") })
+	wantWords(t, heir.run("catch-up"), "- model "+model)
 }

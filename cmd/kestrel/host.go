@@ -121,6 +121,7 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 	seedCfg.Listen = net.JoinHostPort(ip, strconv.Itoa(int(h.tracker.Host().Port())+1))
 	seedCfg.BesideTracker = h.tracker.Self().ID
 	seedCfg.UplinkOf = h.tracker
+	seedCfg.NewSwarm = opts.newSwarm
 	seedCfg.Hosting = network.Hosting{AtHome: opts.shared, OnCaller: witness.AtSeed}
 	h.seed, err = hosting.StartSeed(ctx, env.dir, seedCfg, opts.advertise)
 	if err != nil {

@@ -12,13 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
-	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 )
 
 func newSuccessorCommand(env *environment) *cobra.Command {
-	var remove bool
+	var remove, force bool
 	var takeOver string
 	var root rootFlag
 	cmd := &cobra.Command{
@@ -29,10 +28,12 @@ func newSuccessorCommand(env *environment) *cobra.Command {
 The successor runs this command on a machine that has joined the swarm. It prints a key, which is no secret.
 The operator gives that key to the same command, with the root key at hand.
 
-The successor can take over at any time, with --take-over and the address of a server, and then has all of an
-operator's powers, except that of naming a successor. The first root key can end that with --remove, or by
-naming another. After a takeover, members must then join again with a new invite, which undoes whatever the
-successor has signed and the operator's folder lacks.`,
+The successor can take over at any time, with --take-over and the address of a server. That begins from the
+newest catalogue that any tracker, seed or remembered donor has, and is refused if none answers.
+
+The successor then has all of an operator's powers, except that of naming a successor. The first root key can
+end that with --remove, or by naming another. After a takeover, members must then join again with a new
+invite, which undoes whatever the successor has signed and the operator's folder lacks.`,
 		Example: "  kestrel successor\n  kestrel successor KEY\n  kestrel successor --take-over swarm.example.org",
 		Args:    takes(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -40,7 +41,7 @@ successor has signed and the operator's folder lacks.`,
 				return errors.New("give either a successor's key, or --remove, or --take-over")
 			}
 			if len(args) == 0 && !remove {
-				return actAsSuccessor(cmd.Context(), env, takeOver)
+				return actAsSuccessor(cmd.Context(), env, takeOver, force)
 			}
 			var key catalog.Key
 			if !remove {
@@ -66,6 +67,7 @@ successor has signed and the operator's folder lacks.`,
 	}
 	cmd.Flags().BoolVar(&remove, "remove", false, "end the successor's appointment")
 	cmd.Flags().StringVar(&takeOver, "take-over", "", "as the successor, run the swarm from this machine, at this `address`")
+	cmd.Flags().BoolVar(&force, "force", false, "take over although no other member answers, from the catalogue that this machine has")
 	cmd.MarkFlagsMutuallyExclusive("remove", "take-over")
 	root.declare(cmd)
 	env.declareJSON(cmd)
@@ -73,7 +75,7 @@ successor has signed and the operator's folder lacks.`,
 }
 
 // actAsSuccessor prints this machine's key, or takes the swarm over if it is given an address.
-func actAsSuccessor(ctx context.Context, env *environment, address string) error {
+func actAsSuccessor(ctx context.Context, env *environment, address string, force bool) error {
 	if _, c, err := operatorsCatalog(env); err == nil && address == "" {
 		return env.report(map[string]catalog.Key{"successor": c.Successor}, func(w io.Writer) {
 			if c.Successor == (catalog.Key{}) {
@@ -102,15 +104,19 @@ func actAsSuccessor(ctx context.Context, env *environment, address string) error
 	if address, err = hosting.WithPort(address); err != nil {
 		return err
 	}
-	// Listing the models saves the swarm's newest catalogue. To begin from an older one would undo its bans and withdrawals.
-	err = withChatter(ctx, env, func(c control.Chatter) error {
-		_, err := c.List(ctx)
+	if err := env.checkOnline(); err != nil {
 		return err
-	})
-	if err != nil {
-		return fmt.Errorf("cannot ask the swarm for its newest catalogue: %w", err)
 	}
-	folder, err := hosting.TakeOver(env.dir, joined, key, address)
+	env.note("Asking the swarm for its newest catalogue.")
+	newest, answers, err := hosting.NewestCatalog(ctx, env.dir, joined)
+	if err != nil {
+		return err
+	}
+	if answers == 0 && !force {
+		return errors.New("no tracker, seed or donor answers, so this machine may lack the swarm's latest bans and withdrawals, and a takeover would undo them; " +
+			"`kestrel join` with a new invite from any donor, and try again. If every other member is gone, add --force")
+	}
+	folder, err := hosting.TakeOver(env.dir, joined, newest, key, address)
 	if err != nil {
 		return err
 	}

@@ -86,7 +86,7 @@ type Config struct {
 	// may sign the seed into the catalogue, which a seed that cannot start must not do.
 	Enlist func() error
 	// NewSwarm tells a tracker that no peer holds any slices yet, so it need not wait for peers to report what they
-	// hold.
+	// hold. It tells a seed that its folder cannot be an old one.
 	NewSwarm bool
 	// Restored tells a tracker that its disk may be an old one, as at every start but a swarm's first.
 	Restored bool

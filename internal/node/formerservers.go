@@ -2,10 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -13,29 +16,50 @@ import (
 
 // tellFormerServers passes each catalogue on to the addresses that the trackers have moved from. A server that was left
 // running there has a tracker's key, and would go on confirming its old catalogue to everyone who has not heard of the move.
-func (s *Seed) tellFormerServers() {
+func (s *Seed) tellFormerServers() { keepTelling(s.Node, s.operator.FormerTrackers, s.tell) }
+
+// tellRivalsTrackers passes the donor's catalogue on to the trackers that only a later, conflicting one lists. A successor or a
+// restored server that began from an old catalogue would otherwise never hear what it has undone, since no member follows it.
+func (d *Donor) tellRivalsTrackers() {
+	unknown := func(own catalog.Catalog) (trackers []wire.Peer) {
+		for _, rival := range d.metadata.RivalsInForce() {
+			if rival.Epoch > own.Epoch {
+				trackers = append(trackers, rival.Trackers...)
+			}
+		}
+		return slices.DeleteFunc(trackers, func(t wire.Peer) bool { return own.IsOperator(t.ID) })
+	}
+	keepTelling(d.Node, unknown, func(ctx context.Context, tracker wire.Peer) bool {
+		envelopes, _, err := trackerclient.Catalogs(ctx, d.host, tracker, visitDialTimeout)
+		if _, denied := errors.AsType[*wire.Denied](err); envelopes == nil && !denied {
+			return false
+		}
+		// The tracker keeps its own catalogue, which Announce takes for an error.
+		_ = trackerclient.Announce(ctx, d.host, []wire.Peer{tracker}, d.metadata.Envelope(), d.metadata.Catalog().Version)
+		return true
+	})
+}
+
+// keepTelling calls tell for each server that whom returns, until tell succeeds, and begins again at each change of the node's
+// catalogue. It gives a server up after a day, since most are gone for good.
+func keepTelling(n *Node, whom func(catalog.Catalog) []wire.Peer, tell func(context.Context, wire.Peer) bool) {
+	const longestWait = 5 * time.Minute
 	var telling sync.WaitGroup
 	defer telling.Wait()
 	stop := func() {}
-	for c := range s.metadata.Watch(s.ctx) {
+	for c := range n.metadata.Watch(n.ctx) {
 		stop()
-		ctx, cancel := context.WithCancel(s.ctx)
+		ctx, cancel := context.WithTimeout(n.ctx, 24*time.Hour)
 		stop = cancel
-		for _, server := range s.operator.FormerTrackers(c) {
-			telling.Go(func() { s.keepTelling(ctx, server) })
+		for _, server := range whom(c) {
+			telling.Go(func() {
+				for wait := time.Second; !tell(ctx, server) && ctxtime.Sleep(ctx, wait); {
+					wait = min(2*wait, longestWait)
+				}
+			})
 		}
 	}
 	stop()
-}
-
-// keepTelling sends the catalogue to a former server until that has it. It gives up after a day, since most are gone for good.
-func (s *Seed) keepTelling(ctx context.Context, server wire.Peer) {
-	const longestWait = 5 * time.Minute
-	ctx, cancel := context.WithTimeout(ctx, 24*time.Hour)
-	defer cancel()
-	for wait := time.Second; !s.tell(ctx, server) && ctxtime.Sleep(ctx, wait); {
-		wait = min(2*wait, longestWait)
-	}
 }
 
 // tell reports whether a server has taken the catalogue. It uses a host of its own, since the seed's has a link to the

@@ -21,6 +21,7 @@ import (
 // startRollCall lets the donor repair with the other donors while no tracker answers.
 func (d *Donor) startRollCall() {
 	d.run("roll call", func(ctx context.Context) error { return d.rollCall.Run(ctx, donor.Unled{Donor: d.donor}) })
+	d.tasks.Go(d.tellRivalsTrackers)
 	d.run("recorder of the donor's address", d.recordAddress)
 }
 

@@ -6,10 +6,13 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+	"github.com/kestrel-commons/kestrel/internal/standin"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -114,6 +117,33 @@ func askCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Si
 	}
 	visits.Wait()
 	return heard, nil
+}
+
+// AskStandIns asks seeds and donors for their catalogues. It returns an entry for each that answers, which is nil unless that one's
+// catalogue is later than a version. They have not been verified.
+func AskStandIns(ctx context.Context, ticket catalog.Signer, peers []wire.Peer, version uint64) (envelopes [][]byte, _ error) {
+	const askedAtOnce = 64
+	host, err := temporaryHost("", ticket, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer host.Close()
+	var mu sync.Mutex
+	var asking errgroup.Group
+	asking.SetLimit(askedAtOnce)
+	for _, p := range peers {
+		asking.Go(func() error {
+			envelope, err := standin.AskCatalog(ctx, host, p, version)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				envelopes = append(envelopes, envelope)
+			}
+			return nil
+		})
+	}
+	err = asking.Wait()
+	return envelopes, err
 }
 
 // swarmsCatalogs returns the seed's own copy of the catalogue, and those of the trackers that answer.

@@ -71,7 +71,11 @@ func visit(ctx context.Context, cfg Config, peer wire.Peer) error {
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	r := wire.NewReader(conn)
-	state, err := attachForCatalog(cfg, conn, r)
+	r.Weights = wire.RefuseWeights
+	if err := wire.Write(conn, &wire.Attach{Role: wire.Chatter, CatalogVersion: cfg.Metadata.Catalog().Version}); err != nil {
+		return err
+	}
+	state, err := readUntil[*wire.State](cfg, r)
 	if err != nil {
 		return err
 	}
@@ -89,15 +93,6 @@ func visit(ctx context.Context, cfg Config, peer wire.Peer) error {
 		cfg.Trackers.TakeManifest(peer.ID, manifest)
 	}
 	return nil
-}
-
-// attachForCatalog attaches to a stand-in, takes its catalogue if that is newer, and returns its state.
-func attachForCatalog(cfg Config, conn network.Conn, r *wire.Reader) (*wire.State, error) {
-	r.Weights = wire.RefuseWeights
-	if err := wire.Write(conn, &wire.Attach{Role: wire.Chatter, CatalogVersion: cfg.Metadata.Catalog().Version}); err != nil {
-		return nil, err
-	}
-	return readUntil[*wire.State](cfg, r)
 }
 
 // readUntil returns the next message of one type. It takes any catalogue that comes first, and skips the rest.

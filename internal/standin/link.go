@@ -138,19 +138,12 @@ func (l *link) dialAndServe() error {
 // lost its key, that catalogue lists its new id. The peer need not be trusted, because a catalogue is signed.
 func (l *link) askSuccessor(id wire.PeerID) error {
 	cfg := l.client.cfg
-	ctx, cancel := context.WithTimeout(l.ctx, wire.Silence)
-	defer cancel()
 	successor := wire.Peer{ID: id, Role: wire.Seed, Reach: wire.ReachDialable, Addrs: l.peer.Addrs}
-	conn, err := cfg.Host.Dial(ctx, successor, network.StandIn, network.DialOptions{})
-	if err != nil {
+	envelope, err := AskCatalog(l.ctx, cfg.Host, successor, cfg.Metadata.Catalog().Version)
+	if envelope == nil {
 		return err
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	r := wire.NewReader(conn)
-	r.FieldLimit = maxDonorFieldBytes
-	_, err = attachForCatalog(cfg, conn, r)
-	return err
+	return takeCatalog(cfg.Metadata, &wire.Catalog{Envelope: envelope})
 }
 
 func (l *link) handle(message wire.Message) error {
@@ -318,4 +311,29 @@ func (l *link) lookup(ctx context.Context, query *wire.Lookup) [][]wire.Source {
 		}
 	}
 	return lists
+}
+
+// AskCatalog returns a stand-in's catalogue, unverified, or nil if that is no later than a version.
+func AskCatalog(ctx context.Context, host *network.Host, peer wire.Peer, version uint64) (envelope []byte, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, wire.Silence)
+	defer cancel()
+	conn, err := host.Dial(ctx, peer, network.StandIn, network.DialOptions{})
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if err := wire.Write(conn, &wire.Attach{Role: wire.Chatter, CatalogVersion: version}); err != nil {
+		return nil, err
+	}
+	r := wire.NewReader(conn)
+	r.FieldLimit = maxDonorFieldBytes
+	r.Weights = wire.RefuseWeights
+	for {
+		switch m, err := r.Read(); m := m.(type) {
+		case *wire.Catalog:
+			return m.Envelope, nil
+		case *wire.State, nil:
+			return nil, err
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -44,7 +45,7 @@ func (d Dir) OpenOperatorWithSwarm(ctx context.Context) (*publish.Folder, *Copie
 		return nil, nil, err
 	}
 	copies := &Copies{ctx: ctx, dir: d, folder: folder, mayAsk: func() bool { return true }}
-	return folder.WithCopies(copies.Collect).WithCheck(func() error { return copies.cutShort }), copies, nil
+	return folder.WithCopies(copies.Collect).WithCheck(copies.checkNotCutShort), copies, nil
 }
 
 const (
@@ -55,11 +56,13 @@ const (
 )
 
 // Copies collects the copies of a swarm's catalogue that its operator's machine can get. It is for one command, whose
-// context it holds.
+// context it holds, and is safe for concurrent use.
 type Copies struct {
-	ctx     context.Context
-	dir     Dir
-	folder  *publish.Folder
+	ctx    context.Context
+	dir    Dir
+	folder *publish.Folder
+
+	mu      sync.Mutex
 	heard   node.Heard
 	askedAt time.Time
 	mayAsk  func() bool
@@ -68,10 +71,22 @@ type Copies struct {
 }
 
 // AskOnlyIf has the trackers count as silent, and be sent nothing, whenever mayAsk returns false.
-func (c *Copies) AskOnlyIf(mayAsk func() bool) { c.mayAsk = mayAsk }
+func (c *Copies) AskOnlyIf(mayAsk func() bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.mayAsk = mayAsk
+}
+
+func (c *Copies) checkNotCutShort() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.cutShort
+}
 
 // Collect returns the catalogues that this machine's tracker and seed have saved, and those of the trackers that answer.
 func (c *Copies) Collect() (copies []publish.Copy) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, path := range slices.Concat(node.CatalogPaths(c.dir.Node(wire.Tracker)), node.CatalogPaths(c.dir.Node(wire.Seed))) {
 		if envelope, err := os.ReadFile(path); err == nil {
 			copied := publish.Copy{Envelope: envelope, Path: path}
@@ -121,10 +136,14 @@ func (c *Copies) ask(saved []publish.Copy) {
 }
 
 // Answered reports whether any tracker answered when they were last asked.
-func (c *Copies) Answered() bool { return len(c.heard.Admitted) > 0 }
+func (c *Copies) Answered() bool { return len(c.Trackers()) > 0 }
 
 // Trackers returns the trackers that answered when they were last asked.
-func (c *Copies) Trackers() []wire.Peer { return c.heard.Admitted }
+func (c *Copies) Trackers() []wire.Peer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.heard.Admitted
+}
 
 // HasNode returns a function that reports whether an id is that of this folder's node in one of some roles. It reads the keys
 // at each call, since a node makes its key when it first starts.

@@ -2,16 +2,110 @@ package hosting
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"strings"
+	"sync"
+	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// followSwarm gives a restored folder each newer catalogue that its seed hears of, until ctx ends.
-func followSwarm(ctx context.Context, folder *publish.Folder, seed *node.Seed, log *slog.Logger) {
+// A startup is a server's doubt about its own folder. Nothing tells a restart from a rollback of the disk, so every start counts as a
+// restore, until the swarm has borne the folder out or the operator has said there who may do what, which draws a new Catalog.Nonce.
+// Until then the server signs for no publisher, and takes any newer catalogue. From then on, falling behind is the sign of a stolen key.
+type startup struct {
+	folder *publish.Folder
+	log    *slog.Logger
+
+	mu       sync.Mutex
+	borneOut bool
+	// nonce is that of the catalogue which the folder had at the start, or has since taken from the swarm.
+	nonce string
+}
+
+// minWitnesses is how many donors bear a folder out. One would not do, since each publisher runs one.
+const minWitnesses = 2
+
+// doubts reports whether the folder may lack changes that the swarm has. The lock must be held.
+func (s *startup) doubts() bool {
+	c, _ := s.folder.Catalog() // A folder that cannot be read signs nothing.
+	return s.folder.MayBeOld() || (!s.borneOut && c.Nonce == s.nonce)
+}
+
+// awaitWitnesses ends the doubt once enough donors have had the time to show a newer catalogue, or returns when ctx ends.
+func (s *startup) awaitWitnesses(ctx context.Context, seed *node.Seed) {
+	const longestWait = 10 * time.Minute
+	for wait := wire.Heartbeat; ctxtime.Sleep(ctx, wait) && !s.hearWitnesses(ctx, seed); {
+		if seed.TrackerClient().Fresh() {
+			wait = min(2*wait, longestWait) // A swarm may have too few donors for good.
+		}
+	}
+}
+
+// hearWitnesses reports whether the swarm has borne the folder out.
+func (s *startup) hearWitnesses(ctx context.Context, seed *node.Seed) bool {
+	s.mu.Lock()
+	borneOut := s.borneOut
+	s.mu.Unlock()
+	if borneOut || !seed.TrackerClient().Fresh() {
+		return borneOut
+	}
+	// A donor that has just connected needs a moment to pass its catalogue on.
+	if donorsInTouch(ctx, s.folder) < minWitnesses || !ctxtime.Sleep(ctx, wire.Heartbeat) {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.borneOut = s.borneOut || (seed.TrackerClient().Fresh() && seed.CheckOperator() == nil)
+	return s.borneOut
+}
+
+// donorsInTouch returns how many donors the first tracker to answer has.
+func donorsInTouch(ctx context.Context, folder *publish.Folder) (donors int) {
+	invite, _ := folder.Invite() // An invite with no trackers gets no status.
+	invite.Trackers = node.WithLocalAddrs(invite.Trackers)
+	signer, err := folder.Signer()
+	if err != nil {
+		signer = catalog.NewSigner()
+	}
+	status, err := node.Status(ctx, invite, signer)
+	if err != nil {
+		return 0
+	}
+	for _, census := range status.Peers {
+		if census.Role == wire.Donor.String() {
+			donors += census.Count
+		}
+	}
+	return donors
+}
+
+// checkKnowsPublishers returns an error if the folder may lack a publisher's revocation.
+func (s *startup) checkKnowsPublishers(ctx context.Context, seed *node.Seed) error {
+	const remedy = "the operator has run `kestrel invite NAME --publishes` there again"
+	doubts := func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.doubts()
+	}
+	switch {
+	case s.folder.MayBeOld(): // Donors may be out of date too, and this folder is known to be a copy.
+		return errors.New("it has been restored or copied, and signs for nobody until " + remedy)
+	case !seed.TrackerClient().Freshen(ctx):
+		return errors.New("it has yet to hear from the swarm; try again in two minutes")
+	case doubts() && !s.hearWitnesses(ctx, seed):
+		return errors.New("it has restarted, and signs for nobody until two donors are online, or " + remedy)
+	}
+	return nil
+}
+
+// followSwarm gives a folder that is in doubt each newer catalogue that its seed hears of, until ctx ends.
+func (s *startup) followSwarm(ctx context.Context, seed *node.Seed) {
 	heard := func() (copies []publish.Copy) {
 		for _, envelope := range append(seed.Metadata().Rivals(), seed.Metadata().Envelope()) {
 			copies = append(copies, publish.Copy{Envelope: envelope})
@@ -19,15 +113,22 @@ func followSwarm(ctx context.Context, folder *publish.Folder, seed *node.Seed, l
 		return copies
 	}
 	for range seed.Metadata().Watch(ctx) {
-		takeSwarmsCatalog(folder.WithCopies(heard), seed.Self().ID, log)
+		s.take(s.folder.WithCopies(heard), seed.Self().ID)
 	}
 }
 
-// takeSwarmsCatalog gives a restored folder the newest of its copies of the catalogue.
-func takeSwarmsCatalog(folder *publish.Folder, seed wire.PeerID, log *slog.Logger) {
+// take gives a folder that is in doubt the newest of its copies of the catalogue.
+func (s *startup) take(folder *publish.Folder, seed wire.PeerID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.doubts() {
+		return
+	}
 	// The seed reports a folder that stays behind, and how to mend that.
-	if taken, err := publish.FollowSwarm(folder, seed); err == nil && len(taken) > 0 {
-		log.Warn("the operator's folder looks restored, so it has taken the swarm's newer changes; if they are not yours, run `kestrel rotate-key --stolen`",
-			"changes", strings.Join(taken, "; "))
+	if done, err := publish.FollowSwarm(folder, seed); err == nil && done.WasBehind {
+		c, _ := folder.Catalog() // It has just been saved.
+		s.nonce = c.Nonce
+		s.log.Warn("the operator's folder looks restored, so it has taken the swarm's newer changes; if they are not yours, run `kestrel rotate-key --stolen`",
+			"changes", strings.Join(done.Folder, "; "))
 	}
 }

@@ -49,20 +49,6 @@ func InitSwarm(dir datadir.Dir, trackerAddrs []string, seedAddr string, closed b
 	return folder, err
 }
 
-// TakeOver makes the operator's folder of a swarm that this machine has joined, and whose successor has this key. This machine becomes
-// its only tracker and seed.
-func TakeOver(dir datadir.Dir, joined catalog.Invite, key catalog.Signer, trackerAddr string) (*publish.Folder, error) {
-	trackerID, trackerErr := node.Identity(dir.Node(wire.Tracker))
-	seedID, seedErr := node.Identity(dir.Node(wire.Seed))
-	if err := errors.Join(trackerErr, seedErr); err != nil {
-		return nil, err
-	}
-	return publish.TakeOver(dir.Operator(), publish.Takeover{
-		Envelope: dir.SavedEnvelope(joined.Root), Ticket: joined.Ticket, Key: key,
-		Tracker: trackerAt(trackerID, trackerAddr), Seed: seedID, SeedAddr: SeedBeside(trackerAddr),
-	})
-}
-
 // StartTracker starts a tracker. Unless cfg says where to listen, the tracker takes the port that the invite gives for it.
 // An unpaced tracker has donors make extra copies as fast as their links allow.
 func StartTracker(ctx context.Context, cfg node.Config, unpaced bool) (*node.Tracker, error) {
@@ -147,6 +133,7 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	cfg.Listen = withSeedPort(cfg.Listen, addr)
 	// A seed by itself may run from a copy of a folder that is still in use, and its operator should hear that the copy is stale.
 	isHost := cfg.BesideTracker != wire.PeerID{}
+	starting := &startup{folder: folder, log: cfg.Log, borneOut: cfg.NewSwarm, nonce: c.Nonce}
 	enlist := func() error {
 		if !slices.Contains(c.Seeds, id) || addr != c.SeedAddrs[id] {
 			replaced := formerly
@@ -160,7 +147,7 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 					"command", fmt.Sprintf("kestrel seeds --remove %x", formerly[:]))
 			}
 			if isHost {
-				takeSwarmsCatalog(folder, id, cfg.Log)
+				starting.take(folder, id)
 			}
 			err = folder.ListSeed(id, replaced, advertise)
 			if errors.Is(err, publish.ErrBehind) {
@@ -192,10 +179,11 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	}
 	seed.Go(func(ctx context.Context) { hearWhileShutOut(ctx, dir, seed) })
 	if isHost {
-		seed.Go(func(ctx context.Context) { followSwarm(ctx, folder, seed, cfg.Log) })
+		seed.Go(func(ctx context.Context) { starting.followSwarm(ctx, seed) })
+		seed.Go(func(ctx context.Context) { starting.awaitWitnesses(ctx, seed) })
 	}
 	if isHost || !folder.MayBeOld() {
-		takeSubmissions(folder, seed, cfg.Log)
+		takeSubmissions(ctx, starting, seed)
 	}
 	if enlistsNow {
 		return seed, nil

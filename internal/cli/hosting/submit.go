@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -37,7 +36,8 @@ type answer struct {
 }
 
 // takeSubmissions has a seed sign what publishers ask for. It reads one request at a time from each, and none from anybody else.
-func takeSubmissions(folder *publish.Folder, seed *node.Seed, log *slog.Logger) {
+func takeSubmissions(ctx context.Context, starting *startup, seed *node.Seed) {
+	folder := starting.folder
 	var busy sync.Map
 	seed.Host().Handle(network.Publish, func(conn network.Conn) {
 		defer conn.Close()
@@ -52,7 +52,7 @@ func takeSubmissions(folder *publish.Folder, seed *node.Seed, log *slog.Logger) 
 		var s publish.Submission
 		err := json.NewDecoder(io.LimitReader(conn, maxSubmissionBytes)).Decode(&s)
 		if err == nil {
-			err = checkKnowsPublishers(folder)
+			err = starting.checkKnowsPublishers(ctx, seed)
 		}
 		if err == nil {
 			err = publish.Submit(folder, ticket, s)
@@ -63,21 +63,9 @@ func takeSubmissions(folder *publish.Folder, seed *node.Seed, log *slog.Logger) 
 		if err != nil {
 			a.Refusal = err.Error()
 		}
-		log.Info("a publisher has asked for a change", "invite", ticket, "action", s.Action, "model", s.Entry.Name, "refusal", a.Refusal)
+		starting.log.Info("a publisher has asked for a change", "invite", ticket, "action", s.Action, "model", s.Entry.Name, "refusal", a.Refusal)
 		_ = json.NewEncoder(conn).Encode(a) // A publisher that hears nothing asks again.
 	})
-}
-
-// checkKnowsPublishers returns an error if the folder may lack a publisher's revocation. After a restore the tracker's word is not
-// enough, since the only donor that it has heard from may be that publisher's.
-func checkKnowsPublishers(folder *publish.Folder) error {
-	switch {
-	case folder.MayBeOld():
-		return errors.New("it has been restored or copied, and signs for nobody until the operator has made a change there, such as `kestrel invite NAME --publishes` again")
-	case !hasHeardSwarm(folder):
-		return errors.New("it has yet to hear from the swarm; try again in a minute")
-	}
-	return nil
 }
 
 // Submit asks the swarm's seeds in turn to sign a publisher's request, until one answers. It returns the version of the catalogue

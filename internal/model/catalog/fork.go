@@ -22,8 +22,28 @@ func (c Catalog) HasDropped(m Model, base Catalog) bool {
 	return base.IsStaged(m.ID()) && !listed
 }
 
+// HasDismissedPublisherOf reports whether a publisher has staged or released a version on the other side of a fork, since base, and c
+// has revoked that publisher, or taken the name away.
+func (c Catalog) HasDismissedPublisherOf(m Model, other, base Catalog) bool {
+	hasToo := func(side Catalog) bool {
+		return side.IsReleased(m.ID()) || (side.IsStaged(m.ID()) && other.IsStaged(m.ID()))
+	}
+	if m.Publisher == "" || hasToo(c) || hasToo(base) {
+		return false
+	}
+	for _, side := range []Catalog{other, base} {
+		for ticket := range side.Publishers {
+			if ticket.String() == m.Publisher {
+				return c.Revokes(ticket) || (base.MayPublish(ticket, m.Name) && !c.MayPublish(ticket, m.Name))
+			}
+		}
+	}
+	return false
+}
+
 // RetiredBy returns the released versions that a conflicting catalogue has withdrawn, replaced or dropped since base, at which the
-// two parted. If base is not known, it is zero. If the rival declares c's key stolen, they include whatever the thief may have published.
+// two parted. If base is not known, it is zero. They include those of a publisher whom it has dismissed, and, if it declares c's key
+// stolen, whatever the thief may have published.
 func (c Catalog) RetiredBy(rival, base Catalog) (retired []manifest.ModelID) {
 	fork := c.Fork(rival)
 	for _, m := range c.Models {
@@ -31,7 +51,8 @@ func (c Catalog) RetiredBy(rival, base Catalog) (retired []manifest.ModelID) {
 		_, wasRetired := base.RetiredVersion(m.Manifest)
 		replaced := isRetired && !wasRetired && now.WithdrawnIn == 0
 		suspect := rival.ListsTheft(c.Key) && rival.Disowns(m.Manifest, c.Key, c.Version) && !rival.IsReleased(m.ID())
-		if replaced || suspect || now.WithdrawnIn > fork.Version || rival.HasDropped(m, base) {
+		unwanted := rival.HasDropped(m, base) || rival.HasDismissedPublisherOf(m, c, base)
+		if replaced || suspect || unwanted || now.WithdrawnIn > fork.Version {
 			retired = append(retired, m.ID())
 		}
 	}

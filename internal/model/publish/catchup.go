@@ -266,6 +266,8 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		}
 		if keepsBoth := keep != Mine && keep != Swarms; keepsBoth {
 			theirs.Retired = d.settleDropped(parted, joined, theirs.Catalog)
+			d.withdrawUnauthorised(parted, joined, &theirs.Catalog)
+			d.withdrawUnauthorised(parted, theirs.Catalog, &joined)
 			removedSeeds = union(removedSeeds, seedsLeftBehind(parted, d.parent, theirs.Catalog)...)
 		}
 		// A withdrawal stands whichever side is kept, unless that side lists the version.

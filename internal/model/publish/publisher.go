@@ -116,3 +116,15 @@ func (d *draft) stageFor(ticket catalog.Key, s Submission) error {
 	d.before = append(d.before, func() error { return d.folder.saveManifest(m) })
 	return d.publish(entry, nil, profile, true)
 }
+
+// withdrawUnauthorised has one side of a fork withdraw the versions that the other lists for a publisher whom the first has dismissed.
+func (d *draft) withdrawUnauthorised(base, listing catalog.Catalog, dismissing *catalog.Catalog) {
+	for _, m := range listing.All() {
+		if !dismissing.HasDismissedPublisherOf(m, listing, base) {
+			continue
+		}
+		d.conflicts = append(d.conflicts, fmt.Sprintf("%s@%.12s is taken back, since the other side has dismissed its publisher. To keep it, publish its file.", m.Name, m.Manifest))
+		others := slices.DeleteFunc(slices.Clone(dismissing.Retired), func(r catalog.RetiredVersion) bool { return r.Manifest == m.Manifest })
+		dismissing.Retired = append(others, catalog.RetiredVersion{Name: m.Name, Manifest: m.Manifest, WithdrawnIn: dismissing.Version})
+	}
+}

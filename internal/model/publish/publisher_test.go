@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -72,6 +73,53 @@ func TestAPublisherIsEndedByARevocationATheftAndEitherSideOfAJoin(t *testing.T) 
 		if err := Submit(f, ticket, staging(t, "a", 1)); err == nil || !strings.Contains(err.Error(), "may not publish") {
 			t.Errorf("%s: got %v", name, err)
 		}
+	}
+}
+
+func TestWhatAStaleFolderHasSignedForADismissedPublisherIsSuspendedAndTakenBack(t *testing.T) {
+	for how, dismiss := range map[string]func(*Folder) error{
+		"revoked":      func(f *Folder) error { return f.Revoke("alice") },
+		"name removed": func(f *Folder) error { _, err := AllowPublisher(f, "alice", []string{"b"}); return err },
+	} {
+		for _, joinInStale := range []bool{true, false} {
+			swarm := newPublicFolder(t)
+			ticket := must(AllowPublisher(swarm, "alice", []string{"a*", "b"})).Ticket.Key()
+			release := func(f *Folder, name string, seed uint64) catalog.Model {
+				s := staging(t, name, seed)
+				check(t, Submit(f, ticket, s), Submit(f, ticket, Submission{Action: Release, Entry: s.Entry}))
+				return s.Entry
+			}
+			release(swarm, "a", 1)
+			release(swarm, "a-earlier", 1)
+			base := must(swarm.Catalog())
+			stale := backUp(t, swarm)
+			check(t, dismiss(swarm))
+			unwanted := []manifest.ModelID{release(stale, "a", 2).ID(), release(stale, "a-new", 2).ID()}
+			check(t, Submit(stale, ticket, staging(t, "a-earlier", 3)))
+			if suspended := must(stale.Catalog()).RetiredBy(must(swarm.Catalog()), base); !slices.Equal(suspended, unwanted) {
+				t.Errorf("%s: the stale server suspends %v, want %v", how, suspended, unwanted)
+			}
+
+			joining := hearing(swarm, stale)
+			if joinInStale {
+				joining = hearing(stale, swarm)
+			}
+			done := must(joining.CatchUp(Unchosen, false))
+			if c := must(joining.Catalog()); !slices.Equal(c.All(), base.Models) || len(done.Conflicts) != 3 {
+				t.Errorf("%s, joined in the stale folder %v: the changes are %q, with %q", how, joinInStale, changes(base, c), done.Conflicts)
+			}
+		}
+	}
+}
+
+func TestAJoinKeepsTheModelOfAPublisherWhomOnlyOneSideKnows(t *testing.T) {
+	swarm := newPublicFolder(t)
+	stale := backUp(t, swarm)
+	ticket := must(AllowPublisher(swarm, "alice", []string{"a"})).Ticket.Key()
+	check(t, Submit(swarm, ticket, staging(t, "a", 1)), stale.Ban(nil, networks("10.0.0.0/8")))
+	must(hearing(stale, swarm).CatchUp(Unchosen, false))
+	if c := must(stale.Catalog()); len(c.Staged) != 1 {
+		t.Errorf("the join has staged %v", c.Staged)
 	}
 }
 

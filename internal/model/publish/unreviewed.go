@@ -30,14 +30,11 @@ const reviewTime = 7 * 24 * time.Hour
 var ErrUnreviewed = errors.New("since its restore, this folder has taken changes from the swarm that you have not looked at; `kestrel catch-up --dry-run` shows them. " +
 	"If they are yours, `kestrel catch-up` accepts them. If not, dismiss them with `kestrel catch-up --keep mine`, and run `kestrel rotate-key --stolen`")
 
-// FollowSwarm has a folder that looks restored take the swarm's catalogue, and returns the changes. It does nothing where CatchUp
+// FollowSwarm has a folder that may have been restored take the swarm's catalogue. It does nothing where CatchUp
 // would have to sign, or to ask. Nor does it take news of a theft, or that this machine's seed has been removed or moved, since
 // another server may then be the true one.
-func FollowSwarm(f *Folder, seed wire.PeerID) (taken []string, _ error) {
-	if !f.MayBeOld() {
-		return nil, nil
-	}
-	done, err := catchUp(f, Unchosen, false, func(d *draft, envelope []byte) error {
+func FollowSwarm(f *Folder, seed wire.PeerID) (CaughtUp, error) {
+	return catchUp(f, Unchosen, false, func(d *draft, envelope []byte) error {
 		removesSeed := !d.IsOperator(seed) && (d.parent.IsOperator(seed) || slices.Contains(d.BannedPeers, seed))
 		movesSeed := d.parent.IsOperator(seed) && d.SeedAddrs[seed] != d.parent.SeedAddrs[seed]
 		hasQuestion := envelope == nil || len(d.conflicts) > 0 || d.parent.LacksTheftOf(d.Charter)
@@ -53,7 +50,6 @@ func FollowSwarm(f *Folder, seed wire.PeerID) (taken []string, _ error) {
 		}
 		return errors.Join(err, durable.WriteFile(f.history().file(afterFile), envelope, 0o644))
 	})
-	return done.Folder, err
 }
 
 // unreviewed returns the catalogues from before and after the changes that FollowSwarm has taken, unless CatchUp has been run since.

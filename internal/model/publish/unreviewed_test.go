@@ -88,7 +88,6 @@ func TestTheOperatorsOwnChangeNeverCountsAsUnreviewed(t *testing.T) {
 func TestAFolderTakesNothingByItselfWhereThereIsAQuestion(t *testing.T) {
 	ban := func(f *Folder) error { return f.Ban(nil, networks("10.0.0.0/8")) }
 	for name, change := range map[string]func(original, copied *Folder, seed wire.PeerID) error{
-		"not restored": func(_, copied *Folder, _ wire.PeerID) error { return ban(copied) },
 		"both changed": func(original, copied *Folder, _ wire.PeerID) error { return errors.Join(ban(original), ban(copied)) },
 		"a theft":      func(original, _ *Folder, _ wire.PeerID) error { return original.RotateStolenKey() },
 		"seed moved": func(original, _ *Folder, seed wire.PeerID) error {
@@ -100,9 +99,6 @@ func TestAFolderTakesNothingByItselfWhereThereIsAQuestion(t *testing.T) {
 		f := backUp(t, swarm)
 		seed := must(f.Catalog()).Seeds[0]
 		check(t, change(swarm, f, seed))
-		if name == "not restored" {
-			f, swarm = swarm, f
-		}
 		was := must(f.Catalog()).Stamp()
 		_, _ = FollowSwarm(hearing(f, swarm), seed)
 		if must(f.Catalog()).Stamp() != was || !errors.Is(hearing(f, swarm).CheckCurrent(), ErrBehind) {
