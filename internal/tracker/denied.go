@@ -26,7 +26,7 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 
 	c := t.cfg.Metadata.Catalog()
 	denial := &wire.Denied{Why: why, CatalogVersion: c.Version, CatalogDigest: c.Stamp().Digest}
-	if notice := c.TheftNotice(); len(notice) <= wire.MaxTheftNoticeBytes && allowance.sent.AllowN(time.Now(), len(notice)) {
+	if notice := c.ShortTheftNotice(); len(notice) <= wire.MaxTheftNoticeBytes && allowance.sent.AllowN(time.Now(), len(notice)) {
 		denial.TheftNotice = notice
 	}
 	// If setting the deadline fails, so does the write that follows.

@@ -138,7 +138,8 @@ func (a Access) check() error {
 	case len(a.BannedPeers) > MaxBans || len(a.BannedNetworks) > MaxBans:
 		return fmt.Errorf("at most %d peers and as many networks can be banned; lift some bans, or ban a wider network", MaxBans)
 	case len(a.Invites)+len(a.Revoked) > MaxInvites || max(len(a.Enrolled), len(a.RevokedDonors)) > MaxInvites:
-		return fmt.Errorf("a swarm has at most %d named invites, apart from those that `kestrel enrol` makes; those that have been revoked count too, until `kestrel invite --revoke public` has closed the swarm", MaxInvites)
+		return fmt.Errorf("a swarm lists at most %d named invites and revocations. To make room, run `kestrel invite --revoke public`, if that still works, "+
+			"or revoke a whole batch by its key in `kestrel invite --list`, and enrol its donors again", MaxInvites)
 	case slices.Contains(slices.Concat(a.Invites, a.Revoked, a.Enrolled), Key{}):
 		return errors.New("the catalogue lists a named invite whose key is empty")
 	}

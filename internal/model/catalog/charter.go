@@ -44,6 +44,9 @@ type Charter struct {
 	// is the root key's charter that named it.
 	Successor   Key            `json:"successor,omitzero"`
 	Appointment *dsse.Envelope `json:"appointment,omitempty"`
+	// ShortNotice is the same charter with no genuine manifests. It is there only if this one is too long for a tracker to send
+	// to those whom it refuses. They then distrust every version that they have, which is safer than not hearing of the theft.
+	ShortNotice *dsse.Envelope `json:"short_notice,omitempty"`
 	// Settled says that whatever was signed in the epochs before it may be undone. Only earlier
 	// versions of Kestrel raise it.
 	Settled uint64 `json:"settled,omitzero"`
@@ -135,7 +138,18 @@ func (c *Catalog) SetCharter(charter Charter, root Signer) error {
 	if err := charter.check(); err != nil {
 		return err
 	}
+	charter.ShortNotice = nil
 	sealed, err := root.seal(charterType, charter)
+	if err == nil && len(noticeOf(&sealed)) > wire.MaxTheftNoticeBytes {
+		short := charter
+		short.Thefts = slices.Clone(charter.Thefts)
+		for i := range short.Thefts {
+			short.Thefts[i].Genuine = nil
+		}
+		notice, _ := root.seal(charterType, short) // The longer one has been sealed.
+		charter.ShortNotice = &notice
+		sealed, err = root.seal(charterType, charter)
+	}
 	if err != nil {
 		return err
 	}
@@ -162,7 +176,19 @@ func (c Catalog) TheftNotice() []byte {
 	if len(c.Thefts) == 0 {
 		return nil
 	}
-	notice, _ := json.Marshal(c.SealedCharter) // An envelope has only strings.
+	return noticeOf(&c.SealedCharter)
+}
+
+// ShortTheftNotice is like TheftNotice, but returns Charter.ShortNotice if there is one.
+func (c Catalog) ShortTheftNotice() []byte {
+	if c.ShortNotice != nil {
+		return noticeOf(c.ShortNotice)
+	}
+	return c.TheftNotice()
+}
+
+func noticeOf(sealed *dsse.Envelope) []byte {
+	notice, _ := json.Marshal(sealed) // An envelope has only strings.
 	return notice
 }
 

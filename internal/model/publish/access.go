@@ -249,6 +249,17 @@ func (d *draft) revoke(keys ...catalog.Key) {
 	d.Invites = without(d.Invites, keys...)
 }
 
+// foldRevokedBatches drops the entries of a revoked batch's invites, since the batch's entry revokes them all. One that is enrolled by
+// itself keeps an entry, as a revoked one.
+func (d *draft) foldRevokedBatches() {
+	inRevokedBatch := func(key catalog.Key) bool {
+		return d.Batches[wire.BatchOf(key)] > 0 && slices.Contains(d.Revoked, wire.BatchOf(key))
+	}
+	members := slices.DeleteFunc(slices.Concat(d.Invites, d.Revoked), func(key catalog.Key) bool { return !inRevokedBatch(key) })
+	d.revoke(members...)
+	d.Revoked = without(d.Revoked, without(members, d.Enrolled...)...)
+}
+
 // forgetOldRevocations makes room in a full list of invites. A closed swarm refuses every invite that it does not
 // list as valid, so it need not remember those that were revoked longest ago.
 func (d *draft) forgetOldRevocations() {

@@ -153,6 +153,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		} else if err != nil {
 			return err
 		}
+		d.foldRevokedBatches()
 		d.forgetOldRevocations()
 		d.precautions.keepThoseIn(d.Catalog)
 		d.noteWithdrawals(d.parent)

@@ -59,6 +59,10 @@ func TestAFullCatalogueHasRoomForEveryBanAndForATheft(t *testing.T) {
 	if !slices.Equal(must(f.Catalog()).Models, full.Models) {
 		t.Error("the answer to a theft has changed the models")
 	}
+	notice := must(f.Catalog()).ShortTheftNotice()
+	if charter := must(catalog.VerifyCharter(notice, full.Root)); len(notice) > wire.MaxTheftNoticeBytes || !charter.Disowns(manifest.Hash{1}, full.Key, full.Version) {
+		t.Errorf("the notice has %d bytes, and declares %d thefts", len(notice), len(charter.Thefts))
+	}
 }
 
 // enrolBatch enrols so many donors that they make a batch. Their names are d0, d1 and so on.
@@ -163,4 +167,29 @@ func TestOnlyALaterInviteOfABatchLetsARevokedDonorIn(t *testing.T) {
 	if later := must(f.Enrol("later")); admits(f, donor, earlier[0]) || admits(f, donor, earlier[1]) || !admits(f, donor, later) {
 		t.Error("an earlier invite lets the donor in, or the later one does not")
 	}
+}
+
+func second[T any](_ T, err error) error { return err }
+
+func TestRevokingABatchFreesTheRoomOfItsRevocations(t *testing.T) {
+	f := newPublicFolder(t)
+	invites := enrolBatch(f)
+	batch := catalog.Key(wire.BatchOf(invites[0].Ticket.Key()))
+	check(t, f.Revoke("d0"), f.Unenrol("d1"), f.Unenrol("d2"), second(f.Enrol("d2")), f.update(func(d *draft) error {
+		for i := 0; len(d.Invites)+len(d.Revoked) < catalog.MaxInvites; i++ {
+			d.Revoked = append(d.Revoked, wire.EndorsedName(catalog.Key{1, byte(i), byte(i >> 8)}, batch[:]))
+		}
+		return nil
+	}))
+	if err := f.Revoke("d3"); err == nil || !strings.Contains(err.Error(), "at most 3200") || !strings.Contains(err.Error(), "whole batch") {
+		t.Fatalf("one revocation too many: %v", err)
+	}
+	check(t, f.Revoke(batch.String()))
+	if c := must(f.Catalog()); len(c.Revoked) != 2 {
+		t.Errorf("%d revocations are left", len(c.Revoked))
+	}
+	for _, invite := range invites[:4] {
+		wantStanding(t, f, invite, false, false)
+	}
+	wantStanding(t, f, must(f.Enrol("again")), true, true)
 }

@@ -15,7 +15,10 @@ import (
 // both have appointed a key, it has ours. It keeps every theft.
 func mergeCharters(base, ours, theirs catalog.Charter) catalog.Charter {
 	c := ours.WithRetirementsOf(theirs)
-	c.Epoch = max(ours.Epoch, theirs.Epoch)
+	if theirs.Epoch > ours.Epoch {
+		c.Epoch = theirs.Epoch
+		c.ShortNotice = theirs.ShortNotice
+	}
 	c.Settled = max(ours.Settled, theirs.Settled)
 	for _, theft := range theirs.Thefts {
 		if !c.ListsTheft(theft.Key) {
