@@ -250,6 +250,13 @@ def old_folders(commit):
             return chatter.ask(told, "hello", opening, "go on")
         return answer
 
+    def check_invites() -> None:
+        for label, program in (("new", NEW), ("release", RELEASE)):
+            unique = f"{label}-{next(ports)}"
+            same(Node(f"late-{unique}", program).join(public).chat("m", "hello"), reply_of(files["m2"], "hello"), "the first invite still works")
+            reply = Node(f"revoked-{unique}", program).chat("m", "hello", "--join", leaked, "--patience", "3s")
+            check("revoked" in reply, "a revoked invite stays revoked", reply)
+
     for node in (op, chatter, private, paused, *donors):
         node.program = NEW
     same({name: chatter.out("config", name) for name in settings}, saved, "the settings are kept")
@@ -280,29 +287,34 @@ def old_folders(commit):
         op.do("release", "s")
     op.do("rotate-key", "--root", root)
     op.await_heard(donors)
-    decided = signed(op)
     say("upgraded; restoring the earlier program's backup")
 
-    op.end()
-    shutil.rmtree(op.dir)
-    shutil.copytree(backup, op.dir)
-    op.start()
-    need(lambda: signed(op) == decided, 70, "the restored server to take the swarm's changes")
-    op.do("catch-up", "--dry-run")
-    done = op.do("catch-up", "--root", root)
-    if "rotate-key" in done.stdout + done.stderr:
-        op.do("rotate-key", "--root", root)
-    for name in ["m2"] + ["s"] * latest:
-        op.do("publish", files[name], "--name", name[0])
-    op.end(signal.SIGTERM)
-    op.start()
-    same(signed(op), decided, "catch-up brings back the models and bans")
-    op.do("ban", "192.0.2.0/24")
-    op.await_heard(donors)
-    for label, program in (("new", NEW), ("release", RELEASE)):
-        same(Node(f"late-{label}", program).join(public).chat("m", "hello"), reply_of(files["m2"], "hello"), "the first invite still works")
-        reply = Node(f"revoked-{label}", program).chat("m", "hello", "--join", leaked, "--patience", "3s")
-        check("revoked" in reply, "a revoked invite stays revoked", reply)
+    # A tracker and a seed that run apart take nothing by themselves, so the first time it is catch-up that mends the folder.
+    for by_host, network in ((False, "192.0.2.0/24"), (True, "198.18.0.0/24")):
+        decided = signed(op)
+        op.end()
+        shutil.rmtree(op.dir)
+        shutil.copytree(backup, op.dir)
+        if by_host:
+            servers = [op.start()]
+            need(lambda want=decided: signed(op) == want, 70, "the restored server to take the swarm's changes")
+        else:
+            servers = [tracker.start(), Node("seed", NEW, op.dir, op.port + 1).start("seed")]
+            need(lambda seed=servers[1]: "behind the swarm" in str(seed.http("/healthz")[1]), 70, "the restored server to say that it is behind")
+            check(signed(op) != decided, "the folder is behind until catch-up")
+        op.do("catch-up", "--dry-run")
+        done = op.do("catch-up", "--root", root)
+        if "rotate-key" in done.stdout + done.stderr:
+            op.do("rotate-key", "--root", root)
+        for name in ["m2"] + ["s"] * latest:
+            op.do("publish", files[name], "--name", name[0])
+        for server in servers:
+            server.end(signal.SIGTERM)
+        op.start()
+        same(signed(op), decided, f"{'host' if by_host else 'catch-up'} brings back the models and bans")
+        op.do("ban", network)
+        op.await_heard(donors)
+        check_invites()
     for d, (_, slices) in zip(donors, held, strict=False):
         check(slices and slices <= d.slices(), "a donor keeps its slices, retired ones too", f"{len(slices - d.slices())} of {len(slices)} are gone")
 
