@@ -138,6 +138,28 @@ func TestARestartedServerSignsForAPublisherOnceTwoDonorsBearItOut(t *testing.T) 
 	}
 }
 
+func TestATheftWhileTheServerIsOffRaisesTheAlarmAndIsUndone(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	thief := newMachine(t)
+	check(t, os.CopyFS(filepath.Join(thief.data, "operator"), os.DirFS(filepath.Join(s.operator.data, "operator"))))
+	s.seed.kill()
+	thief.run("withdraw", model)
+	s.tracker.kill()
+
+	s.seed = s.operator.daemon("host")
+	eventually(t, "the folder has the change", func() bool { return len(s.catalog().Models) == 0 })
+	s.awaitSeedHealth("was behind the swarm")
+	ban := s.operator.begin("ban", "198.51.100.0/24")
+	ban.succeed()
+	wantWords(t, ban.stderr.String(), "rotate-key --stolen")
+	s.awaitSeedHealth("rotate-key --stolen")
+	s.operator.run("rotate-key", "--stolen")
+	if c := s.catalog(); len(c.Models) != 1 || len(c.BannedNetworks) != 1 || publish.CheckExplained(folderOf(t, s.operator)) != nil {
+		t.Errorf("after the answer to the theft, the folder lists %v and bans %v, or still raises the alarm", c.Models, c.BannedNetworks)
+	}
+}
+
 func TestAServerThatIsNotInDoubtTakesNoThiefsChange(t *testing.T) {
 	t.Parallel()
 	s := newReadySwarm(t)

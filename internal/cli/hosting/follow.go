@@ -61,7 +61,7 @@ func (s *startup) hearWitnesses(ctx context.Context, seed *node.Seed) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.borneOut = s.borneOut || (seed.TrackerClient().Fresh() && seed.CheckOperator() == nil)
+	s.borneOut = s.borneOut || (seed.TrackerClient().Fresh() && !errors.Is(seed.CheckOperator(), publish.ErrBehind))
 	return s.borneOut
 }
 
@@ -128,7 +128,12 @@ func (s *startup) take(folder *publish.Folder, seed wire.PeerID) {
 	if done, err := publish.FollowSwarm(folder, seed); err == nil && done.WasBehind {
 		c, _ := folder.Catalog() // It has just been saved.
 		s.nonce = c.Nonce
+		changes := strings.Join(done.Folder, "; ")
+		if alarm := publish.CheckExplained(folder); alarm != nil {
+			s.log.Error(alarm.Error(), "changes", changes)
+			return
+		}
 		s.log.Warn("the operator's folder looks restored, so it has taken the swarm's newer changes; if they are not yours, run `kestrel rotate-key --stolen`",
-			"changes", strings.Join(done.Folder, "; "))
+			"changes", changes)
 	}
 }

@@ -22,13 +22,29 @@ const (
 	afterFile  = "unreviewed-after"
 )
 
+// alarmFile, in the history, is empty. It says that the folder showed no sign of a restore when it took those changes.
+const alarmFile = "unreviewed-alarm"
+
 // reviewTime is how long the answer to a theft undoes unreviewed changes without asking. After that, the operator may well be
 // relying on them.
 const reviewTime = 7 * 24 * time.Hour
 
 // ErrUnreviewed means that the folder has changes from the swarm at which the operator has not looked.
-var ErrUnreviewed = errors.New("since its restore, this folder has taken changes from the swarm that you have not looked at; `kestrel catch-up --dry-run` shows them. " +
+var ErrUnreviewed = errors.New("this folder has taken changes from the swarm that you have not looked at; `kestrel catch-up --dry-run` shows them. " +
 	"If they are yours, `kestrel catch-up` accepts them. If not, dismiss them with `kestrel catch-up --keep mine`, and run `kestrel rotate-key --stolen`")
+
+// ErrUnexplained is like ErrUnreviewed, for a folder that did not look restored. That is how a theft shows while the server is off.
+var ErrUnexplained = errors.New("the operator's folder was behind the swarm at this start, and has taken its changes; `kestrel catch-up --dry-run` shows them. " +
+	"If they are yours, as after a rollback of the disk, `kestrel catch-up` accepts them. If not, run `kestrel rotate-key --stolen`")
+
+// CheckExplained returns ErrUnexplained until the operator has accepted or undone such changes.
+func CheckExplained(f *Folder) error {
+	_, err := os.Stat(f.history().file(alarmFile))
+	if _, _, pending := f.history().unreviewed(); err == nil && pending {
+		return ErrUnexplained
+	}
+	return nil
+}
 
 // FollowSwarm has a folder that may have been restored take the swarm's catalogue. It does nothing where CatchUp
 // would have to sign, or to ask. Nor does it take news of a theft, or that this machine's seed has been removed or moved, since
@@ -45,6 +61,9 @@ func FollowSwarm(f *Folder, seed wire.PeerID) (CaughtUp, error) {
 			return ErrBehind
 		}
 		err := durable.Mkdir(f.path(historyDir), 0o755)
+		if !f.MayBeOld() {
+			err = errors.Join(err, durable.WriteFile(f.history().file(alarmFile), nil, 0o644))
+		}
 		if !pending {
 			err = errors.Join(err, durable.WriteFile(f.history().file(beforeFile), d.parentEnvelope, 0o644))
 		}
@@ -64,7 +83,7 @@ func (h History) unreviewed() (before, after catalog.Catalog, pending bool) {
 }
 
 func (h History) markReviewed() error {
-	return errors.Join(removeIfThere(h.file(afterFile)), removeIfThere(h.file(beforeFile)))
+	return errors.Join(removeIfThere(h.file(afterFile)), removeIfThere(h.file(beforeFile)), removeIfThere(h.file(alarmFile)))
 }
 
 // review adds the unreviewed changes to what a CatchUp has done. It accepts them, or dismisses them if only the folder's own are kept.
