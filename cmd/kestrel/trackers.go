@@ -48,8 +48,8 @@ old server then stops by itself.`,
 				return err
 			}
 			for _, addr := range c.SeedAddrs {
-				_, moved := folder.MovedFromBeside(c, addr)
-				beside, _ := folder.TrackerBeside(c, addr)
+				_, moved := folder.History.MovedFromBeside(c, addr)
+				beside, _ := folder.History.TrackerBeside(c, addr)
 				if (moved && add != "") || (remove != "" && len(beside.Addrs) > 0 && !c.IsOperator(beside.ID)) {
 					env.note("If the seed at %s moves too, hand out the new invite once it has started at its new place. `kestrel seed --advertise` gives it any other address.", addr)
 				}

@@ -16,7 +16,7 @@ import (
 
 // tellFormerServers passes each catalogue on to the addresses that the trackers have moved from. A server that was left
 // running there has a tracker's key, and would go on confirming its old catalogue to everyone who has not heard of the move.
-func (s *Seed) tellFormerServers() { keepTelling(s.Node, s.operator.FormerTrackers, s.tell) }
+func (s *Seed) tellFormerServers() { keepTelling(s.Node, s.operator.History.FormerTrackers, s.tell) }
 
 // tellRivalsTrackers passes the donor's catalogue on to the trackers that only a later, conflicting one lists. A successor or a
 // restored server that began from an old catalogue would otherwise never hear what it has undone, since no member follows it.

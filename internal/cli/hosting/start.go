@@ -113,9 +113,9 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		return runsElsewhere(dir, c, swarm)
 	}
 	byHand := advertise
-	unlistedFrom := folder.FormerSeedAddress(c, id) // Keeping the swarm's side of a fork unlists the seed of a move.
+	unlistedFrom := folder.History.FormerSeedAddress(c, id) // Keeping the swarm's side of a fork unlists the seed of a move.
 	listedAt := publish.SeedAddress(c, id, formerly, unlistedFrom)
-	beside, _ := folder.TrackerBeside(c, listedAt)
+	beside, _ := folder.History.TrackerBeside(c, listedAt)
 	// Another tracker's machine may forward a port to this seed.
 	if forwarded := listedAt == dir.AdvertisedSeed() && !dir.HasNode(wire.Tracker)(beside.ID) && c.IsOperator(beside.ID); !forwarded {
 		advertise = cmp.Or(advertise, followTracker(folder, c, listedAt, cfg))
@@ -242,7 +242,7 @@ func hasHeardSwarm(folder *publish.Folder) bool {
 // the listed tracker that it runs with, or beside the same tracker's new address if the seed is to listen there. Otherwise it
 // returns "".
 func followTracker(folder *publish.Folder, c catalog.Catalog, addr string, cfg node.Config) string {
-	if _, wasBeside := folder.TrackerBeside(c, addr); !wasBeside {
+	if _, wasBeside := folder.History.TrackerBeside(c, addr); !wasBeside {
 		return ""
 	}
 	for _, t := range c.Trackers {
@@ -250,7 +250,7 @@ func followTracker(folder *publish.Folder, c catalog.Catalog, addr string, cfg n
 			return SeedBeside(t.Addrs[0])
 		}
 	}
-	tracker, moved := folder.MovedFromBeside(c, addr)
+	tracker, moved := folder.History.MovedFromBeside(c, addr)
 	if !moved {
 		return ""
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -63,13 +62,9 @@ func (c Catalog) DescendsFrom(s Stamp) bool {
 	return slices.Contains(c.Ancestors, s) || slices.Contains(c.MoreAncestors, s)
 }
 
-// SetParents records that c was made from these catalogues, and so includes their changes.
-func (c *Catalog) SetParents(parents ...Catalog) {
-	c.SetParentsSince(math.MaxUint64, parents...)
-}
-
-// SetParentsSince is like SetParents, for a folder that may have parted from the swarm at any version from since on. However many
-// changes have been made, c goes on naming its ancestors that far back, so that Follows assumes nothing about the swarm's side.
+// SetParentsSince records that c was made from these catalogues, and so includes their changes. Its folder may have parted from the swarm
+// at any version from since on. However many changes have been made,
+// c goes on naming its ancestors that far back, so that Follows assumes nothing about the swarm's side.
 func (c *Catalog) SetParentsSince(since uint64, parents ...Catalog) {
 	const middle = MaxAncestors / 2
 	all := joinLineages(parents)

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"bytes"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,7 +23,7 @@ func (f *fixture) signAfter(parents [][]byte, models ...*manifest.Manifest) []by
 		}
 		decoded = append(decoded, c)
 	}
-	f.next.SetParents(decoded...)
+	f.next.SetParentsSince(math.MaxUint64, decoded...)
 	return f.sign(models...)
 }
 

@@ -2,86 +2,12 @@ package publish
 
 import (
 	"cmp"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"os"
-	"reflect"
 	"slices"
 
-	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
-
-const (
-	namesFile = "names.json"
-	// maxUnlisted is how many replaced or withdrawn entries are remembered for each name. Interim needs
-	// that of any catalogue which is still among the ancestors.
-	maxUnlisted = catalog.MaxAncestors
-)
-
-// A nameRecord holds what the catalogue does not say about one model's name, and publishing under that
-// name again needs.
-type nameRecord struct {
-	// FromFile holds the parts of the latest entry's About that came from the model's file, and not from Describe.
-	FromFile catalog.About `json:"from_file,omitzero"`
-	// ForRelease holds the texts that Describe has set while the name had only a staged version.
-	ForRelease catalog.About `json:"for_release,omitzero"`
-	// Unlisted holds the entries that have been replaced or withdrawn, the latest first.
-	Unlisted []catalog.Model `json:"unlisted,omitempty"`
-}
-
-// nameRecords returns the records by name. A file that is missing or damaged counts as empty.
-func (f *Folder) nameRecords() map[string]nameRecord {
-	var records map[string]nameRecord
-	text, _ := os.ReadFile(f.path(namesFile))
-	if json.Unmarshal(text, &records) != nil || records == nil {
-		return make(map[string]nameRecord)
-	}
-	return records
-}
-
-// editNameRecord changes the record of a name. The caller must hold the folder's lock.
-func (f *Folder) editNameRecord(name string, edit func(*nameRecord)) error {
-	records := f.nameRecords()
-	record := records[name]
-	edit(&record)
-	if reflect.DeepEqual(record, records[name]) {
-		return nil
-	}
-	records[name] = record
-	text, err := json.MarshalIndent(records, "", "\t")
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(f.path(namesFile), text, 0o644)
-}
-
-// rememberUnlisted records the entries of was whose manifests now no longer lists.
-func (f *Folder) rememberUnlisted(was, now catalog.Catalog) error {
-	for _, m := range was.Models {
-		if now.IsReleased(m.ID()) {
-			continue
-		}
-		err := f.editNameRecord(m.Name, func(r *nameRecord) {
-			others := slices.DeleteFunc(slices.Clone(r.Unlisted), func(other catalog.Model) bool { return other.Manifest == m.Manifest })
-			r.Unlisted = append([]catalog.Model{m}, others[:min(len(others), maxUnlisted-1)]...)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// entriesOf returns the entries that a name has or has had, the latest first.
-func (f *Folder) entriesOf(c catalog.Catalog, name string) (entries []catalog.Model) {
-	if listed, ok := c.Named(name); ok {
-		entries = append(entries, listed)
-	}
-	return append(entries, f.nameRecords()[name].Unlisted...)
-}
 
 // Describe edits the description and licence that the catalogue gives for a model, by calling
 // change on them.
@@ -91,7 +17,7 @@ func (f *Folder) Describe(name string, change func(*catalog.About)) error {
 		i := slices.IndexFunc(d.Models, named)
 		if staged := slices.IndexFunc(d.Staged, named); i < 0 && staged >= 0 {
 			setTexts(&d.Staged[staged], change)
-			d.after = append(d.after, func() error { return f.editNameRecord(name, func(r *nameRecord) { change(&r.ForRelease) }) })
+			d.after = append(d.after, func() error { return f.names.edit(name, func(r *nameRecord) { change(&r.ForRelease) }) })
 			return nil
 		}
 		if i < 0 {
@@ -101,7 +27,7 @@ func (f *Folder) Describe(name string, change func(*catalog.About)) error {
 		var said catalog.About
 		change(&said)
 		d.after = append(d.after, func() error {
-			return f.editNameRecord(name, func(r *nameRecord) { r.FromFile = except(r.FromFile, said) })
+			return f.names.edit(name, func(r *nameRecord) { r.FromFile = except(r.FromFile, said) })
 		})
 		return nil
 	})
@@ -142,46 +68,19 @@ func firstOfEach(choices ...catalog.About) (first catalog.About) {
 	return first
 }
 
-// saidOf returns the texts that Describe has set for the latest released version of a name.
-func (f *Folder) saidOf(c catalog.Catalog, name string) catalog.About {
-	earlier := f.entriesOf(c, name)
-	if len(earlier) == 0 {
-		return catalog.About{}
-	}
-	return firstOfEach(markedTexts(earlier[0]), except(earlier[0].About, f.nameRecords()[name].FromFile))
-}
-
 // describe gives an entry that is about to be listed the texts that Describe has set for its name. It
 // keeps the entry's other texts, which are from the model's file.
 func (d *draft) describe(entry *catalog.Model) {
 	f := d.folder
 	name := entry.Name
 	staged, _ := d.parent.StagedNamed(name)
-	said := firstOfEach(markedTexts(staged), f.nameRecords()[name].ForRelease, f.saidOf(d.parent, name))
+	said := firstOfEach(markedTexts(staged), f.names.records()[name].ForRelease, f.names.saidOf(d.parent, name))
 	overrideTexts(entry, said)
 	fromFile := except(entry.About, said)
-	d.after = append(d.after, func() error { return f.noteFromFile(name, fromFile) })
+	d.after = append(d.after, func() error { return f.names.noteFromFile(name, fromFile) })
 	if i := slices.Index(d.Staged, staged); i >= 0 {
 		overrideTexts(&d.Staged[i], catalog.About{}) // From now on, the released entry has the name's texts.
 	}
-}
-
-func (f *Folder) noteFromFile(name string, texts catalog.About) error {
-	return f.editNameRecord(name, func(r *nameRecord) {
-		r.FromFile = texts
-		r.ForRelease = catalog.About{}
-	})
-}
-
-// noteTextsOfNewVersions records which texts are from the files of the versions that a folder has taken from the swarm.
-func (f *Folder) noteTextsOfNewVersions(was, now catalog.Catalog) (err error) {
-	for _, m := range now.Models {
-		if !was.IsReleased(m.ID()) {
-			said := firstOfEach(markedTexts(m), f.saidOf(was, m.Name))
-			err = errors.Join(err, f.noteFromFile(m.Name, except(m.About, said)))
-		}
-	}
-	return err
 }
 
 // mergeTexts gives the version that wins a join its description and its licence, each by itself. What the operator has set for the

@@ -5,12 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 	"net/netip"
-	"os"
 	"slices"
-	"strings"
 	"sync"
 
-	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -67,32 +64,14 @@ func lift[T comparable](banned *[]T, items []T) error {
 func (f *Folder) Invite() (catalog.Invite, error) {
 	c, err := f.Catalog()
 	// It is no error if the ticket is missing. Seeds and trackers do not need one, and must be able to start without it.
-	invite, noPublic := f.publicInvite(c)
+	invite, noPublic := f.tickets.publicInvite(c)
 	if noPublic != nil {
 		var renewed bool
-		if invite.Ticket, renewed = f.nextTicket(c, OperatorInvite); !renewed {
-			invite.Ticket, _ = loadKey(f.ticketPath(OperatorInvite))
+		if invite.Ticket, renewed = f.tickets.next(c, OperatorInvite); !renewed {
+			invite.Ticket, _ = loadKey(f.tickets.path(OperatorInvite))
 		}
 	}
 	return invite, err
-}
-
-// publicInvite returns c's public invite. With an error, it returns one that has no ticket.
-func (f *Folder) publicInvite(c catalog.Catalog) (catalog.Invite, error) {
-	invite := c.Invite()
-	if !c.HasPublicInvite() {
-		return invite, fmt.Errorf("cannot use the invite named %q: %w", PublicInvite, ErrRevoked)
-	}
-	if c.PublicTicket == (catalog.Key{}) {
-		return invite, nil
-	}
-	ticket, _ := f.loadTicket(PublicInvite) // The zero key of a missing ticket does not match.
-	if ticket.Key() != c.PublicTicket {
-		return invite, fmt.Errorf("the public invite still works, but cannot be printed, because %s is missing or damaged; "+
-			"restore that from a backup, or make another invite with `kestrel invite NAME`", f.ticketPath(PublicInvite))
-	}
-	invite.Ticket = ticket
-	return invite, nil
 }
 
 // NamedInvite returns the invite with a name, and makes it if there is none yet.
@@ -103,8 +82,8 @@ func (f *Folder) NamedInvite(name string) (catalog.Invite, error) {
 	}
 	invite := c.Invite()
 	if name == PublicInvite {
-		invite, err = f.publicInvite(c)
-	} else if invite.Ticket, err = f.loadTicket(name); err != nil || !c.Lists(invite.Ticket.Key()) {
+		invite, err = f.tickets.publicInvite(c)
+	} else if invite.Ticket, err = f.tickets.load(name); err != nil || !c.Lists(invite.Ticket.Key()) {
 		return f.updateInvite(name, func(*draft, catalog.Key) error { return nil })
 	}
 	key := invite.Ticket.Key()
@@ -124,7 +103,7 @@ func (f *Folder) LinkInvite(closeIfFirst bool) (invite catalog.Invite, closed bo
 	if err != nil {
 		return invite, false, err
 	}
-	ticket, _ := f.loadTicket(ShareInvite) // The zero key of a missing ticket is in no list.
+	ticket, _ := f.tickets.load(ShareInvite) // The zero key of a missing ticket is in no list.
 	if slices.Contains(c.Invites, ticket.Key()) {
 		invite = c.Invite()
 		invite.Ticket = ticket
@@ -211,7 +190,7 @@ func (f *Folder) Revoke(name string) error {
 			d.Access = d.WithDonorRevoked(key)
 			d.precautions.RevokedDonors = union(d.precautions.RevokedDonors, key)
 		}
-		if own, err := f.loadTicket(OperatorInvite); err == nil && own.Key() == key {
+		if own, err := f.tickets.load(OperatorInvite); err == nil && own.Key() == key {
 			// The operator needs an invite once the public one has been revoked.
 			_, err = d.admit(OperatorInvite)
 			return err
@@ -227,7 +206,7 @@ func (d *draft) mayNameAnother(key catalog.Key) bool {
 	isNameless := func(invite catalog.Key) bool { return invite != d.PublicTicket && names()[invite] == "" }
 	// That remedy replaces every seed, so it has not been used since a catalogue that shares one with this.
 	validSinceRemedy := func(stamp catalog.Stamp) bool {
-		then, _ := d.folder.earlier(d.parent, stamp) // A catalogue that is not kept lists no invite.
+		then, _ := d.folder.History.earlier(d.parent, stamp) // A catalogue that is not kept lists no invite.
 		return slices.Contains(then.Invites, key) && slices.ContainsFunc(then.Seeds, d.IsOperator)
 	}
 	mayBeReused := len(d.Thefts) > 0 && slices.Contains(d.Revoked, key) && slices.ContainsFunc(d.Invites, isNameless)
@@ -280,10 +259,10 @@ func (d *draft) forgetOldRevocations() {
 	}
 	d.Revoked = without(d.Revoked, forgotten...)
 	d.RevokedDonors = d.RevokedDonors[max(0, len(d.RevokedDonors)-catalog.MaxInvites):]
-	for name, key := range d.folder.tickets() {
+	for name, key := range d.folder.tickets.all() {
 		// A ticket that stayed would be listed again when its name is next used.
 		if slices.Contains(forgotten, key) {
-			d.before = append(d.before, func() error { return removeIfThere(d.folder.ticketPath(name)) })
+			d.before = append(d.before, func() error { return removeIfThere(d.folder.tickets.path(name)) })
 		}
 	}
 }
@@ -291,28 +270,16 @@ func (d *draft) forgetOldRevocations() {
 // revokeAll revokes every named invite, and frees their names.
 func (d *draft) revokeAll() {
 	d.revoke(without(d.Invites, d.PublicTicket)...)
-	for _, key := range d.folder.tickets() {
+	for _, key := range d.folder.tickets.all() {
 		if !d.Revokes(key) {
 			d.revoke(key)
 		}
 	}
-	d.folder.removeDamagedTickets()
-	d.after = append(d.after, func() error { return d.folder.freeNames(d.Catalog) })
+	d.folder.tickets.removeDamaged()
+	d.after = append(d.after, func() error { return d.folder.tickets.freeNames(d.Catalog) })
 	if !d.HasPublicInvite() {
 		// If the operator's ticket cannot be read, the swarm is made safe all the same.
 		_ = d.close()
-	}
-}
-
-// removeDamagedTickets deletes the tickets' files that can be read, but hold no key.
-func (f *Folder) removeDamagedTickets() {
-	files, _ := os.ReadDir(f.path(invitesDir)) // A ticket that stays only keeps its name taken.
-	for _, file := range files {
-		name, isTicket := strings.CutSuffix(file.Name(), ticketSuffix)
-		text, readErr := os.ReadFile(f.ticketPath(name))
-		if _, err := catalog.ParseSigner(text); isTicket && readErr == nil && err != nil {
-			_ = removeIfThere(f.ticketPath(name))
-		}
 	}
 }
 
@@ -323,23 +290,8 @@ func (f *Folder) FreeRevokedNames() error {
 		if err != nil {
 			return err
 		}
-		return f.freeNames(c)
+		return f.tickets.freeNames(c)
 	})
-}
-
-// freeNames deletes the tickets of the invites that c does not honour, so that their names can be used again.
-func (f *Folder) freeNames(c catalog.Catalog) (err error) {
-	freed := false
-	for name, key := range f.tickets() {
-		if !isRenewed(name) && !c.Honours(key) {
-			err = errors.Join(err, os.Remove(f.ticketPath(name)))
-			freed = true
-		}
-	}
-	if freed {
-		err = errors.Join(err, durable.SyncDir(f.path(invitesDir)))
-	}
-	return err
 }
 
 // isRenewed reports whether a new invite is made under this name once the last has been revoked.
@@ -352,7 +304,7 @@ func (d *draft) admit(name string) (catalog.Signer, error) {
 
 func (d *draft) admitWith(name string, newTicket func() catalog.Signer) (catalog.Signer, error) {
 	f := d.folder
-	ticket, err := f.loadTicket(name)
+	ticket, err := f.tickets.load(name)
 	revoked := err == nil && d.Revokes(ticket.Key())
 	_, namesKey := d.inviteWithKey(name)
 	switch {
@@ -363,11 +315,11 @@ func (d *draft) admitWith(name string, newTicket func() catalog.Signer) (catalog
 	case revoked:
 		ticket = catalog.NewSigner()
 		// The old ticket is worthless only once the catalogue that revokes it has been saved.
-		d.before = append(d.before, func() error { return f.saveNextTicket(name, ticket) })
-		d.after = append(d.after, func() error { return f.finishRenewals(d.Catalog) })
+		d.before = append(d.before, func() error { return f.tickets.saveNext(name, ticket) })
+		d.after = append(d.after, func() error { return f.tickets.finishRenewals(d.Catalog) })
 	case errors.Is(err, fs.ErrNotExist):
 		ticket = newTicket()
-		d.before = append(d.before, func() error { return f.saveTicket(name, ticket) })
+		d.before = append(d.before, func() error { return f.tickets.save(name, ticket) })
 	case err != nil:
 		return ticket, err
 	}
@@ -388,7 +340,7 @@ func (d *draft) findInvite(text string) (catalog.Key, error) {
 		return key, nil
 	}
 	if !catalog.IsInvite(text) {
-		ticket, err := d.folder.loadTicket(text)
+		ticket, err := d.folder.tickets.load(text)
 		if err != nil {
 			return catalog.Key{}, fmt.Errorf("there is no invite named %.80q (`kestrel invite --list` has them all): %w", text, err)
 		}
@@ -447,7 +399,7 @@ func (f *Folder) Invites() ([]InviteState, error) {
 		return InviteState{Name: name, Revoked: !c.Honours(key), Enrolled: slices.Contains(c.Enrolled, c.EntryOf(key)), Publishes: c.Publishers[key]}
 	}
 	named := make(map[catalog.Key]bool)
-	for name, key := range f.tickets() {
+	for name, key := range f.tickets.all() {
 		states = append(states, state(name, key))
 		named[key] = true
 	}

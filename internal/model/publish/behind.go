@@ -146,7 +146,7 @@ func (f *Folder) PublishedSince(root catalog.Key, version uint64) []catalog.Mode
 	}
 	var then catalog.Catalog
 	if i := slices.IndexFunc(ours.Ancestors, func(s catalog.Stamp) bool { return s.Version == version }); i >= 0 {
-		then, _ = f.earlier(ours, ours.Ancestors[i]) // A version that is not kept counts as listing nothing.
+		then, _ = f.History.earlier(ours, ours.Ancestors[i]) // A version that is not kept counts as listing nothing.
 	}
 	return slices.DeleteFunc(ours.Models, func(m catalog.Model) bool { return then.IsReleased(m.ID()) })
 }
@@ -155,7 +155,7 @@ func (f *Folder) PublishedSince(root catalog.Key, version uint64) []catalog.Mode
 func (f *Folder) Unconfirmed() bool {
 	copies := f.copies()
 	ours, err := f.Catalog()
-	return err == nil && f.restoredWith(ours) != catalog.Stamp{} && !confirms(copies, ours)
+	return err == nil && f.notes.restoredWith(ours) != catalog.Stamp{} && !confirms(copies, ours)
 }
 
 // confirms reports whether some tracker that has heard from the swarm has exactly the catalogue c.

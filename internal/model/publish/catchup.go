@@ -59,7 +59,7 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (CaughtUp, error) {
 		// A catalogue that was taken as it is may not list the operator's invite. If the folder lacks the signing key
 		// with which to mend that, RotateKey does.
 		_ = f.WithWarnings(func(error) {}).update(func(d *draft) error {
-			if own, _ := f.loadTicket(OperatorInvite); d.HasPublicInvite() || d.Honours(own.Key()) {
+			if own, _ := f.tickets.load(OperatorInvite); d.HasPublicInvite() || d.Honours(own.Key()) {
 				return errUnchanged
 			}
 			return d.close()
@@ -100,7 +100,7 @@ func catchUp(f *Folder, keep Side, dryRun bool, approve func(d *draft, envelope 
 				return err
 			}
 		}
-		base, found := f.commonAncestor(d.parent, ahead[0].Catalog, d.restored)
+		base, found := f.History.commonAncestor(d.parent, ahead[0].Catalog, d.restored)
 		descends := found && base.Stamp() == d.parent.Stamp() && ahead[0].Version > d.parent.Version
 		released := d.releaseHeldBack(ahead, keep)
 		if keep == Swarms {
@@ -152,7 +152,7 @@ func catchUp(f *Folder, keep Side, dryRun bool, approve func(d *draft, envelope 
 		// Sealing may have appointed a new key.
 		done.Folder = changes(d.parent, d.Catalog)
 		done.Swarm = changes(ahead[0].Catalog, d.Catalog)
-		d.after = append(d.after, func() error { return f.noteTextsOfNewVersions(d.parent, d.Catalog) })
+		d.after = append(d.after, func() error { return f.names.noteTextsOfNewVersions(d.parent, d.Catalog) })
 		for _, joined := range ahead {
 			d.keepInHistory(joined.Stamp(), joined.Envelope)
 		}
@@ -184,15 +184,15 @@ func (d *draft) revokeAgain(joined, base, theirs catalog.Access) catalog.Access 
 // left to sign.
 func (d *draft) adopt(newer verifiedCopy) error {
 	f := d.folder
-	if err := errors.Join(f.rememberUnlisted(d.parent, newer.Catalog), f.noteTextsOfNewVersions(d.parent, newer.Catalog)); err != nil {
+	if err := errors.Join(f.names.rememberUnlisted(d.parent, newer.Catalog), f.names.noteTextsOfNewVersions(d.parent, newer.Catalog)); err != nil {
 		return err
 	}
 	if err := durable.WriteFile(f.path(catalogFile), newer.Envelope, 0o644); err != nil {
 		return err
 	}
-	f.noteSaved(d.provenance())
+	f.notes.noteSaved(d.provenance())
 	f.saveSpare(newer.Envelope)
-	f.history().Keep(d.parent.Stamp(), d.parentEnvelope, newer.Lineage())
+	f.History.Keep(d.parent.Stamp(), d.parentEnvelope, newer.Lineage())
 	if newer.Key != d.parent.Key {
 		_ = removeIfThere(f.signerPath(d.parent.Key)) // A key that stays is no longer used.
 	}
@@ -208,26 +208,26 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	var ownTrackers, addedTrackers []wire.Peer
 	var revokedForTheft []catalog.Key
 	for i, theirs := range copies {
-		base, found := d.folder.commonAncestor(d.parent, theirs.Catalog, d.restored)
+		base, found := d.folder.History.commonAncestor(d.parent, theirs.Catalog, d.restored)
 		// What this copy has inherited together with one that is joined already is not its own change.
 		for _, other := range copies[:i] {
 			if fork := other.Fork(theirs.Catalog); found && fork.Version > base.Version && keep != Mine && keep != Swarms {
-				if base, found = d.folder.earlier(d.parent, fork); !found {
+				if base, found = d.folder.History.earlier(d.parent, fork); !found {
 					return fmt.Errorf("the swarm has split in two, at a catalogue that this folder lacks. Run `kestrel catch-up` in a folder that has signed one of the two. Here, %w", ErrMustChoose)
 				}
 			}
 		}
 		var parted catalog.Catalog
 		if found {
-			base = d.folder.withUndoneReleases(base, joined, theirs.Catalog)
-			base, theirs.Catalog = d.folder.withRetiredAtFork(base, joined, theirs.Catalog)
+			base = d.folder.History.withUndoneReleases(base, joined, theirs.Catalog)
+			base, theirs.Catalog = d.folder.History.withRetiredAtFork(base, joined, theirs.Catalog)
 			parted = base
 			if len(base.Thefts) > 0 {
 				revokedForTheft = append(revokedForTheft, base.Revoked...)
 			}
 			bannedEarlier = union(bannedEarlier, base.BannedPeers...)
 		}
-		hasNewCharter := theirs.Epoch > base.Epoch && !d.folder.mayHaveHad(d.parent, theirs.Charter)
+		hasNewCharter := theirs.Epoch > base.Epoch && !d.folder.History.mayHaveHad(d.parent, theirs.Charter)
 		if found && keep.dismisses(i) && hasNewCharter {
 			removedTrackers = union(removedTrackers, trackersRemoved(base.Charter, theirs.Charter)...)
 		}
@@ -254,7 +254,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 			return fmt.Errorf("only one side knows of a stolen key, and the other may be the thief's: %w", ErrMustChoose)
 		case !found:
 			return fmt.Errorf("this folder lacks the catalogue at which it and the swarm parted: %w", ErrMustChoose)
-		case d.folder.mayHaveHad(d.parent, theirs.Charter):
+		case d.folder.History.mayHaveHad(d.parent, theirs.Charter):
 			base.Charter = theirs.Charter
 		}
 		if err := catalog.CheckRewritable(theirs.Envelope); err != nil && keep != Mine {

@@ -50,12 +50,7 @@ func checkpointIn(dir string, reading int, files []*webFile, layout *manifest.La
 	for i := range layout.Len() {
 		fmt.Fprintln(key, layout.Extents(i))
 	}
-	entries, _ := os.ReadDir(dir)
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > checkpointLife {
-			_ = os.Remove(filepath.Join(dir, entry.Name()))
-		}
-	}
+	removeOld(dir, "*", checkpointLife)
 	return &checkpoint{path: filepath.Join(dir, fmt.Sprintf("%x", key.Sum(nil))), dueAt: time.Now().Add(minSaveInterval)}
 }
 

@@ -93,7 +93,7 @@ func (f *Folder) update(edit func(*draft) error) error {
 	if err == nil && someRefuse {
 		f.warn(ErrRetiredKey)
 	}
-	if _, _, pending := f.history().unreviewed(); err == nil && pending {
+	if _, _, pending := f.History.unreviewed(); err == nil && pending {
 		f.warn(ErrUnreviewed)
 	}
 	return err
@@ -110,7 +110,7 @@ func (f *Folder) restrict(edit func(*draft) error) error {
 // renewDiscard carries the parent's discard on, for as long as the draft's ancestors reach back to it. Beyond that, a donor could
 // take the draft in place of a catalogue that it does not descend from, whose models the operator has never discarded.
 func (d *draft) renewDiscard() {
-	_, unreviewed, _ := d.folder.history().unreviewed() // Nobody has asked this folder for a discard that came with those changes.
+	_, unreviewed, _ := d.folder.History.unreviewed() // Nobody has asked this folder for a discard that came with those changes.
 	if d.parent.DiscardsRetired() && max(d.Ancestors[0].Version, unreviewed.Version+1) <= d.milestones.Discarded {
 		d.DiscardIn = d.Version
 	}
@@ -130,20 +130,20 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		if err := accept(envelope); err != nil {
 			return err
 		}
-		if err := f.finishRenewals(parent); err != nil {
+		if err := f.tickets.finishRenewals(parent); err != nil {
 			return err
 		}
-		own := f.ownProvenance()
+		own := f.notes.own()
 		d := &draft{
 			folder: f, parent: parent, parentEnvelope: envelope,
-			restored: f.restoredWith(parent), precautions: own.Precautions, unconfirmed: own.Unconfirmed, released: own.Released,
-			milestones: f.milestonesUpTo(parent),
+			restored: f.notes.restoredWith(parent), precautions: own.Precautions, unconfirmed: own.Unconfirmed, released: own.Released,
+			milestones: f.notes.milestonesUpTo(parent),
 		}
 		// The draft is decoded again, so that it shares no list with its parent.
 		if d.Catalog, err = catalog.Inspect(envelope); err != nil {
 			return err
 		}
-		d.parent = withRetired(parent, f.unlistedEntries())
+		d.parent = withRetired(parent, f.names.unlistedEntries())
 		d.Retired = slices.Clone(d.parent.Retired)
 		d.Version++
 		d.SetParentsSince(d.milestones.Agreed, parent)
@@ -176,7 +176,7 @@ func (d *draft) noteWithdrawals(earlier catalog.Catalog) {
 		_, listed := d.Named(m.Name)
 		return !listed
 	}
-	known := slices.Concat(earlier.Models, d.folder.unlistedEntries())
+	known := slices.Concat(earlier.Models, d.folder.names.unlistedEntries())
 	d.HasWithdrawn = d.HasWithdrawn || earlier.HasWithdrawn || slices.ContainsFunc(known, isGone)
 }
 
@@ -212,8 +212,8 @@ func (d *draft) checkRoom() error {
 func (d *draft) save(signed []byte) error {
 	f := d.folder
 	// If this command is killed once it has saved, CatchUp and removeLeftovers still need the parent.
-	f.history().add(d.parent.Stamp(), d.parentEnvelope)
-	for _, write := range append(d.before, func() error { return f.rememberUnlisted(d.parent, d.Catalog) }) {
+	f.History.add(d.parent.Stamp(), d.parentEnvelope)
+	for _, write := range append(d.before, func() error { return f.names.rememberUnlisted(d.parent, d.Catalog) }) {
 		if err := write(); err != nil {
 			return err
 		}
@@ -224,9 +224,9 @@ func (d *draft) save(signed []byte) error {
 		}
 		return err
 	}
-	f.noteSaved(d.provenance())
+	f.notes.noteSaved(d.provenance())
 	f.saveSpare(signed)
-	f.history().prune(append(d.Lineage(), d.restored))
+	f.History.prune(append(d.Lineage(), d.restored))
 	var err error
 	for _, write := range d.after {
 		err = errors.Join(err, write())

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"math"
 	"os"
 	"slices"
 	"testing"
@@ -39,7 +40,7 @@ func TestNoCatalogueInheritsADiscardThatWasSignedForIt(t *testing.T) {
 		publishTiny(t, f, "m", 1)
 		thief := backUp(t, f)
 		forged := must(thief.Catalog())
-		forged.SetParents(forged)
+		forged.SetParentsSince(math.MaxUint64, forged)
 		forged.Version++
 		forged.DiscardIn = forged.Version + 1
 		if keep == Mine {

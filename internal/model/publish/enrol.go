@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 const (
@@ -145,8 +146,28 @@ var errNoNames = errors.New("it should have one donor's name on each line")
 // InviteNames returns the name of each invite whose ticket is in the folder.
 func (f *Folder) InviteNames() map[catalog.Key]string {
 	names := make(map[catalog.Key]string)
-	for name, key := range f.tickets() {
+	for name, key := range f.tickets.all() {
 		names[key] = name
 	}
 	return names
+}
+
+// Vouch enrols donors by their ids, so that they need no new invites. Each one's VouchKey is listed as the key of a named invite, and
+// can be removed or revoked as one.
+func (f *Folder) Vouch(donors ...wire.PeerID) error {
+	return f.update(func(d *draft) error {
+		for _, id := range donors {
+			key := catalog.Key(id.VouchKey())
+			if d.RevokesDonor(id) {
+				return fmt.Errorf("the donor %v has been revoked; name the other donors, or ban this one", key)
+			}
+			d.Revoked = without(d.Revoked, key)
+			d.Invites = union(d.Invites, key)
+			d.Enrolled = union(d.Enrolled, key)
+			d.precautions.Enrolled = union(d.precautions.Enrolled, key)
+		}
+		d.TrustsEveryone = false
+		d.precautions.Distrusts = true
+		return nil
+	})
 }

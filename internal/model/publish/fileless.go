@@ -12,7 +12,7 @@ import (
 
 // Retired returns the versions that c has retired, the latest first.
 func Retired(f *Folder, c catalog.Catalog) (retired []catalog.Model) {
-	entries := f.unlistedEntries()
+	entries := f.names.unlistedEntries()
 	for _, r := range slices.Backward(c.Retired) {
 		m := catalog.Model{Name: r.Name, Manifest: r.Manifest}
 		if i := slices.IndexFunc(entries, func(entry catalog.Model) bool { return entry.Manifest == r.Manifest }); i >= 0 {
@@ -31,7 +31,7 @@ func Fileless(f *Folder, c catalog.Catalog, openURL func(address string) (gguf.S
 	// A path or a web address holds the latest version that has been published from it. A sample might not tell, since versions share slices.
 	var takenPlaces []string
 	take := func(m catalog.Model) (source *Source, wasFree bool) {
-		source, err := f.source(m)
+		source, err := f.models.source(m)
 		if err != nil {
 			return nil, false
 		}

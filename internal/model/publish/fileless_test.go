@@ -17,9 +17,9 @@ func TestAVersionIsFilelessIfItsFileIsGoneOrHasBecomeAnothers(t *testing.T) {
 		versions = append(versions, publishTiny(t, f, "m", i+1))
 	}
 	deleted, cut, overwritten, swapped, listed := versions[1], versions[2], versions[3], versions[4], versions[5]
-	pathOf := func(h manifest.Hash) string { return must(f.source(catalog.Model{Manifest: h})).Paths[0] }
+	pathOf := func(h manifest.Hash) string { return must(f.models.source(catalog.Model{Manifest: h})).Paths[0] }
 	check(t, os.Remove(pathOf(deleted)), os.Truncate(pathOf(cut), 10))
-	check(t, os.WriteFile(f.modelPath(overwritten, filesSuffix), must(os.ReadFile(f.modelPath(listed, filesSuffix))), 0o644))
+	check(t, os.WriteFile(f.models.path(overwritten, filesSuffix), must(os.ReadFile(f.models.path(listed, filesSuffix))), 0o644))
 	check(t, os.WriteFile(pathOf(swapped), must(os.ReadFile(pathOf(listed))), 0o644)) // The two have one size.
 	got := Fileless(f, must(f.Catalog()), nil)
 	if want := []manifest.Hash{swapped, overwritten, cut, deleted}; !slices.Equal(manifestsOf(got), want) || got[0].Bytes == 0 {

@@ -57,6 +57,14 @@ const howToRestore = "restore it from " + spareFile + " beside it, from a backup
 // processes may use it at once.
 type Folder struct {
 	dir, rootPath string
+	// History has the catalogues that the folder's own descends from.
+	History   History
+	notes     provenanceNotes
+	announced announcements
+	tickets   ticketDir
+	names     nameFile
+	models    modelDir
+
 	// copies collects the nodes' copies of the catalogue. See WithCopies.
 	copies func() []Copy
 	// check may refuse any change. See WithCheck.
@@ -70,8 +78,15 @@ type Folder struct {
 }
 
 func folderAt(dir string) *Folder {
+	history := HistoryIn(dir)
 	return &Folder{
-		dir: dir, rootPath: filepath.Join(dir, RootFile),
+		dir: dir, rootPath: filepath.Join(dir, RootFile), History: history,
+		notes:     provenanceNotes{history.file(provenanceFile), filepath.Join(dir, catalogFile)},
+		announced: announcements(history.file(announcedFile)),
+		tickets:   ticketDir(filepath.Join(dir, invitesDir)),
+		names:     nameFile(filepath.Join(dir, namesFile)),
+		models:    modelDir(filepath.Join(dir, ModelsDir)),
+
 		copies: func() []Copy { return nil }, check: func() error { return nil }, warn: func(error) {},
 		permit: func(catalog.Catalog) error { return nil },
 	}
@@ -120,7 +135,7 @@ func (f *Folder) read() (envelope []byte, c catalog.Catalog, err error) {
 // Add lists in the catalogue a model that Slice has prepared, replacing any model with the same
 // name. The profile may be the zero value.
 func (f *Folder) Add(m *manifest.Manifest, profile popularity.Profile) error {
-	source, err := f.source(catalog.Entry(m))
+	source, err := f.models.source(catalog.Entry(m))
 	if err != nil {
 		return err
 	}
@@ -136,7 +151,7 @@ func (f *Folder) Add(m *manifest.Manifest, profile popularity.Profile) error {
 
 func (f *Folder) add(entry catalog.Model, metadata gguf.Metadata, profile popularity.Profile) error {
 	return f.update(func(d *draft) error {
-		if _, err := f.source(entry); err != nil {
+		if _, err := f.models.source(entry); err != nil {
 			return err
 		}
 		return d.publish(entry, metadata, profile, false)
@@ -156,7 +171,7 @@ func (d *draft) list(entry catalog.Model, profile popularity.Profile) {
 	})
 	d.Models = append(d.Models, entry)
 	if d.parent.IsStaged(entry.ID()) { // 82c33128 recorded staged versions as announced too.
-		d.before = append(d.before, func() error { return d.folder.setAnnounced(without(d.folder.announced(), entry.Manifest)) })
+		d.before = append(d.before, func() error { return d.folder.announced.set(without(d.folder.announced.list(), entry.Manifest)) })
 	}
 	if !d.parent.IsReleased(entry.ID()) {
 		d.released = union(d.released, entry.Manifest)
@@ -175,7 +190,7 @@ func (d *draft) replace(entry *catalog.Model, profile popularity.Profile, remove
 	remove()
 	if encoded != nil {
 		entry.Profile = catalog.ProfileDigest(encoded)
-		path := d.folder.modelPath(entry.Manifest, profileSuffix)
+		path := d.folder.models.path(entry.Manifest, profileSuffix)
 		d.before = append(d.before, func() error { return durable.WriteFile(path, encoded, 0o644) })
 	}
 }
@@ -183,7 +198,7 @@ func (d *draft) replace(entry *catalog.Model, profile popularity.Profile, remove
 // nameReusedIn returns the NameReusedIn of an entry that is about to be listed. To publish the very model that was withdrawn
 // takes that withdrawal back.
 func (d *draft) nameReusedIn(entry catalog.Model) uint64 {
-	earlier := d.folder.entriesOf(d.parent, entry.Name)
+	earlier := d.folder.names.entriesOf(d.parent, entry.Name)
 	if len(earlier) == 0 {
 		return 0
 	}
@@ -204,7 +219,7 @@ func (f *Folder) Withdraw(name string) error {
 			return fmt.Errorf("unknown model %q: it is not in the catalogue", name)
 		}
 		// The command may be a repeat of the one that withdrew the released version.
-		if len(f.entriesOf(d.parent, name)) > 0 {
+		if len(f.names.entriesOf(d.parent, name)) > 0 {
 			return fmt.Errorf("%s has been withdrawn already; to cancel its staged version too, run `kestrel withdraw --staged %[1]s`", name)
 		}
 		d.cancel(name)

@@ -151,7 +151,7 @@ func wantConflict(t *testing.T, done CaughtUp, outcome string) {
 }
 
 func atFork(f *Folder, a, b catalog.Catalog) catalog.Catalog {
-	base, _ := f.earlier(a, a.Fork(b))
+	base, _ := f.History.earlier(a, a.Fork(b))
 	return base
 }
 

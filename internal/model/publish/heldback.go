@@ -39,9 +39,9 @@ func (d *draft) stagedAndAwaited(interim catalog.Catalog, served catalog.Model) 
 	if !awaits(interim, staged.Manifest) {
 		return staged, false
 	}
-	overrideTexts(&staged, firstOfEach(markedTexts(staged), markedTexts(served), d.folder.saidOf(d.parent, served.Name)))
+	overrideTexts(&staged, firstOfEach(markedTexts(staged), markedTexts(served), d.folder.names.saidOf(d.parent, served.Name)))
 	staged.NameReusedIn = served.NameReusedIn
-	_, noRecords := d.folder.source(staged)
+	_, noRecords := d.folder.models.source(staged)
 	return staged, noRecords == nil
 }
 
@@ -54,11 +54,11 @@ func awaits(interim catalog.Catalog, h manifest.Hash) bool {
 // withUndoneReleases returns the catalogue at a fork with the versions released that it was waiting for, that ours lists, and that
 // theirs has retired since. Such a release came before the fork, so it is theirs that has changed the model, even by going back.
 // A version that had been retired before the fork is left alone, since withRetired may have put it in their list again.
-func (f *Folder) withUndoneReleases(base, ours, theirs catalog.Catalog) catalog.Catalog {
+func (h History) withUndoneReleases(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	base.Models = slices.Clone(base.Models)
 	for i, served := range base.Models {
 		own, _ := ours.Named(served.Name)
-		if _, undone := theirs.RetiredVersion(own.Manifest); undone && awaits(base, own.Manifest) && !f.wasEverRetired(base, own.Manifest) {
+		if _, undone := theirs.RetiredVersion(own.Manifest); undone && awaits(base, own.Manifest) && !h.wasEverRetired(base, own.Manifest) {
 			base.Models[i] = own
 		}
 	}
@@ -66,9 +66,9 @@ func (f *Folder) withUndoneReleases(base, ours, theirs catalog.Catalog) catalog.
 }
 
 // wasEverRetired reports whether c, or one of its ancestors that the history has, calls a version retired.
-func (f *Folder) wasEverRetired(c catalog.Catalog, version manifest.Hash) bool {
+func (h History) wasEverRetired(c catalog.Catalog, version manifest.Hash) bool {
 	return slices.ContainsFunc(c.Lineage(), func(stamp catalog.Stamp) bool {
-		ancestor, _ := f.earlier(c, stamp)
+		ancestor, _ := h.earlier(c, stamp)
 		_, retired := ancestor.RetiredVersion(version)
 		return retired
 	})

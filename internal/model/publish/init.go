@@ -76,14 +76,14 @@ func create(dir string, trackers []wire.Peer, first catalog.Catalog, public cata
 			return err
 		}
 		if public.Private() != nil {
-			if err := f.saveTicket(PublicInvite, public); err != nil {
+			if err := f.tickets.save(PublicInvite, public); err != nil {
 				return err
 			}
 		}
 		if err := os.Rename(f.path(unfinishedFile), f.path(catalogFile)); err != nil {
 			return err
 		}
-		f.noteSaved(provenance{})
+		f.notes.noteSaved(provenance{})
 		return durable.SyncDir(dir)
 	})
 	if err != nil {
@@ -111,8 +111,8 @@ func (f *Folder) unfinishedKeys() (paths []string) {
 	if root, err := loadKey(f.path(RootFile)); err == nil && root.Key() == c.Root {
 		paths = append(paths, f.path(RootFile))
 	}
-	if public, err := f.loadTicket(PublicInvite); err == nil && public.Key() == c.PublicTicket {
-		paths = append(paths, f.ticketPath(PublicInvite))
+	if public, err := f.tickets.load(PublicInvite); err == nil && public.Key() == c.PublicTicket {
+		paths = append(paths, f.tickets.path(PublicInvite))
 	}
 	return append(paths, f.signerPath(c.Key))
 }

@@ -104,8 +104,8 @@ func TestAModelOfTheFirstReleasesKeepsItsVersionAtAWebAddress(t *testing.T) {
 	path := tiny(1).Write(t)
 	old := &slicedModel{files: must(gguf.OpenModel(path))}
 	defer old.close()
-	check(t, f.hash(t.Context(), old, Options{Name: "m"}, manifest.Options{FirstLayout: true}))
-	check(t, f.saveHashes(old), f.savePaths(old), f.Add(old.manifest, popularity.Profile{}))
+	check(t, f.models.hash(t.Context(), old, Options{Name: "m"}, manifest.Options{FirstLayout: true}))
+	check(t, f.models.saveHashes(old), f.models.savePaths(old), f.Add(old.manifest, popularity.Profile{}))
 	site := serveModel(t, path, false)
 	want := catalog.Entry(old.manifest)
 	want.URL = site.address

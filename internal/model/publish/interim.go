@@ -34,7 +34,7 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 		for i, m := range d.Models {
 			served, _ := theirs.Named(m.Name)
 			// A version that this folder has never listed is one that CatchUp has dismissed.
-			wasOurs := slices.ContainsFunc(f.entriesOf(d.parent, m.Name), func(entry catalog.Model) bool { return entry.Manifest == served.Manifest })
+			wasOurs := slices.ContainsFunc(f.names.entriesOf(d.parent, m.Name), func(entry catalog.Model) bool { return entry.Manifest == served.Manifest })
 			withdrawn := !d.HasSuccessor(m.Name, served.Manifest, theirs.Version)
 			announced := slices.ContainsFunc(copies, func(c Copy) bool { return c.Lists(d.Root, m) })
 			undoesNothing := !announced && (slices.Contains(unannounced, m) || served.Manifest == m.Manifest)
@@ -56,7 +56,7 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 		}
 		retire(&interim)
 		interim.Profiles = theirs.Profiles
-		interim.HeldBack = f.waitingVersions(d.parent, theirs, heldBack)
+		interim.HeldBack = f.History.waitingVersions(d.parent, theirs, heldBack)
 		interim.HeldBackAfter = cmp.Or(theirs.HeldBackAfter, theirs.Version)
 		signer, err := f.loadSigner(d.Key)
 		if err != nil {
@@ -79,12 +79,12 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 
 // waitingVersions returns the versions that the named models have had in ours and its ancestors, and that theirs has yet to
 // hear of. It leaves out those that the operator has undone, by withdrawing the model or going back to the version in theirs.
-func (f *Folder) waitingVersions(ours, theirs catalog.Catalog, names []string) (waiting []manifest.Hash) {
+func (h History) waitingVersions(ours, theirs catalog.Catalog, names []string) (waiting []manifest.Hash) {
 	for _, stamp := range slices.Backward(ours.Lineage()) {
 		if len(names) == 0 {
 			break
 		}
-		c, found := f.earlier(ours, stamp)
+		c, found := h.earlier(ours, stamp)
 		if isInterim := c.HeldBack != nil; !found || isInterim {
 			continue
 		}

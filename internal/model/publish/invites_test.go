@@ -84,7 +84,7 @@ func TestThePublicInviteOutlivesEveryOtherChange(t *testing.T) {
 		t.Error("the public invite has changed")
 	}
 
-	check(t, os.Remove(f.ticketPath(PublicInvite)))
+	check(t, os.Remove(f.tickets.path(PublicInvite)))
 	if _, err := f.NamedInvite(PublicInvite); err == nil || !must(f.Catalog()).Honours(public) {
 		t.Error("without its ticket's file, the public invite is printed or no longer works")
 	}

@@ -113,7 +113,7 @@ func (d *draft) retiringEarlierKeys(charter catalog.Charter, copies ...verifiedC
 	for _, stamp := range slices.Concat(d.Ancestors, d.MoreAncestors) {
 		if i := slices.IndexFunc(copies, func(c verifiedCopy) bool { return c.Stamp() == stamp }); i >= 0 {
 			retiring.RetiredKeys = union(retiring.RetiredKeys, copies[i].Key)
-		} else if ancestor, found := d.folder.earlier(d.parent, stamp); found {
+		} else if ancestor, found := d.folder.History.earlier(d.parent, stamp); found {
 			retiring.RetiredKeys = union(retiring.RetiredKeys, ancestor.Key)
 		} else {
 			retiring.RetiredKeysFrom = max(retiring.RetiredKeysFrom, stamp.Version/catalog.EpochVersions+1)
@@ -136,7 +136,7 @@ func (f *Folder) RotateStolenKey() error {
 			return fmt.Errorf("nothing was changed, because %s has changes that %s lacks, and they would be undone. "+
 				"If they are yours, copy the first over the second, and otherwise delete the first. Then run this command again", f.path(spareFile), catalogFile)
 		}
-		if err := f.history().checkUnreviewedAreRecent(); err != nil {
+		if err := f.History.checkUnreviewedAreRecent(); err != nil {
 			return err
 		}
 		d.undoUnreviewed()
@@ -189,16 +189,16 @@ func (d *draft) charterAfterTheft(copies []Copy) catalog.Charter {
 	next := c.Charter
 	for _, theirs := range slices.Backward(aheadOf(c, copies)) {
 		charters = append(charters, theirs.Charter)
-		base, found := d.folder.commonAncestor(c, theirs.Catalog, d.restored)
+		base, found := d.folder.History.commonAncestor(c, theirs.Catalog, d.restored)
 		if !found {
 			// The later epoch is then taken for the later charter.
 			base = c
 		}
 		// A thief may claim any ancestors. But what the folder was restored with is older than the swarm's changes.
-		if backup, found := d.folder.earlier(c, d.restored); found && backup.Version > base.Version {
+		if backup, found := d.folder.History.earlier(c, d.restored); found && backup.Version > base.Version {
 			base = backup
 		}
-		if d.folder.mayHaveHad(c, theirs.Charter) {
+		if d.folder.History.mayHaveHad(c, theirs.Charter) {
 			base = theirs.Catalog
 		}
 		next = mergeCharters(base.Charter, next, theirs.Charter)

@@ -1,38 +1,15 @@
 package publish
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 )
-
-// nextTicketSuffix ends the name of a renewed invite's ticket, from before the catalogue lists it until it has
-// replaced the old one.
-const nextTicketSuffix = ".next"
-
-// nextTicket returns the ticket that is to replace the one with a name, if c lists it.
-func (f *Folder) nextTicket(c catalog.Catalog, name string) (catalog.Signer, bool) {
-	ticket, err := loadKey(f.ticketPath(name) + nextTicketSuffix)
-	return ticket, err == nil && slices.Contains(c.Invites, ticket.Key())
-}
-
-// finishRenewals puts in place each new ticket that c lists. The caller must hold the folder's lock.
-func (f *Folder) finishRenewals(c catalog.Catalog) error {
-	for _, name := range []string{OperatorInvite, ShareInvite} {
-		if _, listed := f.nextTicket(c, name); !listed {
-			continue
-		}
-		// The folder need not be synced, because a rename that a power cut undoes is made again.
-		if err := os.Rename(f.ticketPath(name)+nextTicketSuffix, f.ticketPath(name)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // removeLeftovers deletes what killed commands have left: temporary files, and signing keys that c has replaced. Any other
 // key stays, since the swarm may have appointed it. Errors are ignored, because the next change tries again. The caller
@@ -53,14 +30,20 @@ func (f *Folder) removeLeftovers(c catalog.Catalog) {
 	if !hasOtherKey {
 		return
 	}
-	sameEpoch := func(a, b catalog.Stamp) bool {
-		return a.Version/catalog.EpochVersions == b.Version/catalog.EpochVersions
-	}
-	newestFirst := slices.Clone(c.Ancestors)
-	slices.Reverse(newestFirst)
-	for _, stamp := range slices.CompactFunc(newestFirst, sameEpoch) {
-		if old, found := f.earlier(c, stamp); found && old.Key != c.Key {
+	for old := range f.History.epochs(c) {
+		if old.Key != c.Key {
 			_ = removeIfThere(f.signerPath(old.Key))
+		}
+	}
+}
+
+// removeOld deletes the files in dir that match a pattern, and have not changed for some time. It ignores errors, because a file that
+// stays only wastes space.
+func removeOld(dir, pattern string, age time.Duration) {
+	names, _ := fs.Glob(os.DirFS(dir), pattern)
+	for _, name := range names {
+		if info, err := os.Stat(filepath.Join(dir, name)); err == nil && time.Since(info.ModTime()) > age {
+			_ = os.Remove(filepath.Join(dir, name))
 		}
 	}
 }

@@ -256,7 +256,7 @@ func TestAFolderKnowsWhenItIsBehind(t *testing.T) {
 	rotate := func(f *Folder) error { return f.RotateKey() }
 	// A rotation that no tracker has confirmed may have been made in an old backup.
 	rotateInTouch := func(f *Folder) error {
-		f.noteSaved(provenance{}) // The copy stands for the original folder, and not for a restored one.
+		f.notes.noteSaved(provenance{}) // The copy stands for the original folder, and not for a restored one.
 		return f.WithCopies(func() []Copy { return []Copy{{Envelope: must(f.Envelope()), Confirmed: true}} }).RotateKey()
 	}
 	for name, tc := range map[string]struct {

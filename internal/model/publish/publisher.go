@@ -113,7 +113,7 @@ func (d *draft) stageFor(ticket catalog.Key, s Submission) error {
 	case len(own) >= maxPerPublisher:
 		return fmt.Errorf("one publisher may have %d models; withdraw some first", maxPerPublisher)
 	}
-	d.before = append(d.before, func() error { return d.folder.saveManifest(m) })
+	d.before = append(d.before, func() error { return d.folder.models.saveManifest(m) })
 	return d.publish(entry, nil, profile, true)
 }
 

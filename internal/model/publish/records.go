@@ -1,8 +1,11 @@
 package publish
 
 import (
+	"encoding/json"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -16,7 +19,7 @@ const keptRetired = 32
 // forgetRecords deletes the records of the versions that was names, and for which now has no more use. Errors are ignored, because a
 // file that stays only wastes space.
 func (f *Folder) forgetRecords(was, now catalog.Catalog) {
-	announced := f.announced() // The swarm goes on listing a version while its replacement waits.
+	announced := f.announced.list() // The swarm goes on listing a version while its replacement waits.
 	retired := retiredVersions(now)
 	if now.DiscardsRetired() {
 		retired = retired[:min(len(retired), keptRetired)]
@@ -24,7 +27,7 @@ func (f *Folder) forgetRecords(was, now catalog.Catalog) {
 	needed := slices.Concat(manifestsOf(now.All()), announced, retired)
 	for _, h := range without(append(manifestsOf(was.All()), retiredVersions(was)...), needed...) {
 		for _, suffix := range []string{manifestSuffix, chunksSuffix, filesSuffix, profileSuffix} {
-			_ = os.Remove(f.modelPath(h, suffix))
+			_ = os.Remove(f.models.path(h, suffix))
 		}
 	}
 }
@@ -39,10 +42,10 @@ func retiredVersions(c catalog.Catalog) (versions []manifest.Hash) {
 
 // RetiredSources returns the versions that c has retired, and whose files the folder still knows, the latest first.
 func (f *Folder) RetiredSources(c catalog.Catalog) (sources []*Source) {
-	announced := f.announced()
+	announced := f.announced.list()
 	for _, h := range without(union(retiredVersions(c), announced...), manifestsOf(c.All())...) {
 		// A version has no such records if it was on a web server, or an earlier build or another copy of the folder retired it.
-		if source, err := f.source(catalog.Model{Manifest: h}); err == nil {
+		if source, err := f.models.source(catalog.Model{Manifest: h}); err == nil {
 			sources = append(sources, source)
 		}
 	}
@@ -60,7 +63,7 @@ func (f *Folder) Replaced(c catalog.Catalog) (replaced []manifest.Hash) {
 	for _, stamp := range c.Ancestors {
 		if knowsAllSince && stamp.Version/catalog.EpochVersions >= c.LatestTheft() {
 			var then catalog.Catalog
-			then, knowsAllSince = f.earlier(c, stamp)
+			then, knowsAllSince = f.History.earlier(c, stamp)
 			sinceTheft = union(sinceTheft, manifestsOf(then.Models)...)
 		}
 	}
@@ -78,4 +81,22 @@ func manifestsOf(models []catalog.Model) (hashes []manifest.Hash) {
 		hashes = append(hashes, m.Manifest)
 	}
 	return hashes
+}
+
+// ModelFiles returns the paths of the files from which each version in an operator's folder was published. It needs no key, and leaves
+// out the records that it cannot read.
+func ModelFiles(dir string) map[manifest.Hash][]string {
+	files := make(map[manifest.Hash][]string)
+	entries, _ := os.ReadDir(filepath.Join(dir, ModelsDir)) // Most data folders are no operator's.
+	for _, entry := range entries {
+		var version manifest.Hash
+		if name, isList := strings.CutSuffix(entry.Name(), filesSuffix); !isList || version.UnmarshalText([]byte(name)) != nil {
+			continue
+		}
+		var paths []string
+		if list, err := os.ReadFile(filepath.Join(dir, ModelsDir, entry.Name())); err == nil && json.Unmarshal(list, &paths) == nil {
+			files[version] = paths
+		}
+	}
+	return files
 }

@@ -17,7 +17,7 @@ func TestTheFolderKeepsTheRecordsOfItsLatestRetiredVersions(t *testing.T) {
 		versions = append(versions, publishTiny(t, f, "m", i+1))
 	}
 	for _, h := range versions {
-		check(t, os.Chtimes(f.modelPath(h, filesSuffix), time.Time{}, time.Now().Add(-1000*24*time.Hour)))
+		check(t, os.Chtimes(f.models.path(h, filesSuffix), time.Time{}, time.Now().Add(-1000*24*time.Hour)))
 	}
 	check(t, f.TrustEveryone(true))
 	if kept := f.RetiredSources(must(f.Catalog())); len(kept) != keptRetired+1 {

@@ -106,7 +106,7 @@ func TestTheRemedyForAStolenFolderFreesTheNamesOfDamagedTickets(t *testing.T) {
 	must(f.NamedInvite("bob"))
 	check(t, f.Revoke(PublicInvite))
 	for _, name := range []string{"bob", OperatorInvite} {
-		check(t, os.WriteFile(f.ticketPath(name), []byte("damaged"), 0o600))
+		check(t, os.WriteFile(f.tickets.path(name), []byte("damaged"), 0o600))
 	}
 	check(t, f.RotateStolenKey(), f.ReplaceNodesAndInvites(NodeKeys{Tracker: wire.PeerID{1}}, NodeKeys{wire.PeerID{2}, wire.PeerID{3}}))
 	if !must(f.Catalog()).Honours(must(f.Invite()).Ticket.Key()) {
@@ -343,7 +343,7 @@ func TestACatalogueIsInTheHistoryBeforeItIsReplaced(t *testing.T) {
 	f := newFolder(t)
 	check(t, f.update(func(d *draft) error {
 		d.before = append(d.before, func() error {
-			if _, found := f.history().Find(d.Root, d.parent.Stamp()); !found {
+			if _, found := f.History.Find(d.Root, d.parent.Stamp()); !found {
 				t.Error("a command that is killed after saving would leave no record of the fork")
 			}
 			return nil

@@ -2,7 +2,6 @@ package publish
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -31,7 +30,7 @@ func retire(c *catalog.Catalog, earlier ...catalog.Model) {
 // versions that it had replaced count as replaced again.
 func (d *draft) takeBackWithdrawal(entry catalog.Model) {
 	withdrawn, _ := d.RetiredVersion(entry.Manifest)
-	earlier := d.folder.entriesOf(d.parent, entry.Name)
+	earlier := d.folder.names.entriesOf(d.parent, entry.Name)
 	if len(earlier) == 0 || earlier[0].Manifest != entry.Manifest {
 		return
 	}
@@ -64,10 +63,10 @@ func withRetired(c catalog.Catalog, earlier []catalog.Model) catalog.Catalog {
 
 // withRetiredAtFork is withRetired for the catalogue at which two sides parted, and for theirs. The history tells what was listed
 // before that.
-func (f *Folder) withRetiredAtFork(base, ours, theirs catalog.Catalog) (_, _ catalog.Catalog) {
+func (h History) withRetiredAtFork(base, ours, theirs catalog.Catalog) (_, _ catalog.Catalog) {
 	var earlier []catalog.Model
 	for _, stamp := range base.Lineage() {
-		c, _ := f.earlier(base, stamp) // A catalogue that is not kept counts as listing nothing.
+		c, _ := h.earlier(base, stamp) // A catalogue that is not kept counts as listing nothing.
 		for _, m := range c.Models {
 			earlier = slices.DeleteFunc(earlier, func(e catalog.Model) bool { return e.Manifest == m.Manifest })
 			earlier = append(earlier, m)
@@ -87,16 +86,6 @@ func (f *Folder) withRetiredAtFork(base, ours, theirs catalog.Catalog) (_, _ cat
 		}
 	}
 	return base, theirs
-}
-
-// unlistedEntries returns the entries that the folder has replaced or withdrawn, the oldest of each name first.
-func (f *Folder) unlistedEntries() (entries []catalog.Model) {
-	records := f.nameRecords()
-	for _, name := range slices.Sorted(maps.Keys(records)) {
-		slices.Reverse(records[name].Unlisted)
-		entries = append(entries, records[name].Unlisted...)
-	}
-	return entries
 }
 
 // mergeRetired returns the versions that either side has retired. One is withdrawn if either side says so, unless that withdrawal

@@ -157,7 +157,7 @@ func TestPublishingBesideAWithdrawalKeepsTheRecords(t *testing.T) {
 	must(f.Publish(t.Context(), path, meanwhile(func() error { return f.Withdraw("m") })))
 	must(must(f.Snapshot()).Sources[0].ChunkHashes(0))
 
-	check(t, os.Remove(f.modelPath(m.Hash(), chunksSuffix)))
+	check(t, os.Remove(f.models.path(m.Hash(), chunksSuffix)))
 	if _, err := f.Snapshot(); err == nil || !strings.Contains(err.Error(), "published again") {
 		t.Errorf("without the chunks' hashes: %v", err)
 	}
@@ -199,8 +199,8 @@ func TestAModelOfTheFirstReleasesIsPublishedAgainAsItWas(t *testing.T) {
 	path := tiny(1).Write(t)
 	old := &slicedModel{files: must(gguf.OpenModel(path))}
 	defer old.close()
-	check(t, f.hash(t.Context(), old, Options{Name: "m"}, manifest.Options{FirstLayout: true}))
-	check(t, f.saveHashes(old), f.savePaths(old), f.Add(old.manifest, popularity.Profile{}))
+	check(t, f.models.hash(t.Context(), old, Options{Name: "m"}, manifest.Options{FirstLayout: true}))
+	check(t, f.models.saveHashes(old), f.models.savePaths(old), f.Add(old.manifest, popularity.Profile{}))
 	for _, when := range []string{"listed", "withdrawn"} {
 		if m := must(f.Publish(t.Context(), path, Options{Name: "m"})); m.Hash() != old.manifest.Hash() {
 			t.Errorf("a %s model has become another version", when)
@@ -220,7 +220,7 @@ func TestASeedFollowsAnEditedRecordOfPaths(t *testing.T) {
 			return nil
 		})
 		<-paths
-		check(t, os.WriteFile(f.modelPath(m.Hash(), filesSuffix), []byte(`["elsewhere"]`), 0o644))
+		check(t, os.WriteFile(f.models.path(m.Hash(), filesSuffix), []byte(`["elsewhere"]`), 0o644))
 		time.Sleep(time.Minute)
 		if len(paths) != 1 || <-paths != "elsewhere" {
 			t.Error("the seed was not told of the new path")

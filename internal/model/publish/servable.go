@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -17,6 +18,9 @@ import (
 // announcedFile, in the history, lists the released versions in the last catalogue that a seed has taken from this folder, and
 // those that have gone out without a seed since. It is kept here, because the seed's and the tracker's own folders may come back from an older disk.
 const announcedFile = "announced.json"
+
+// announcements is the path of announcedFile.
+type announcements string
 
 // Servable returns the catalogue that a seed is to announce for a snapshot. That is the snapshot's own, unless it replaces a model
 // with one whose files are away. It is then an interim one, and the error says what waits.
@@ -48,7 +52,7 @@ func (f *Folder) Servable(s Snapshot, seed wire.PeerID, hasFiles func(manifest.H
 
 // NoteAnnounced records that a seed is about to offer a catalogue to the swarm, so that none of its versions is held back later.
 func (f *Folder) NoteAnnounced(c catalog.Catalog) {
-	if c.Version == 0 || slices.Equal(f.announced(), manifestsOf(c.Models)) {
+	if c.Version == 0 || slices.Equal(f.announced.list(), manifestsOf(c.Models)) {
 		return
 	}
 	// A seed may have the folder only to read, and then signs nothing either.
@@ -57,7 +61,7 @@ func (f *Folder) NoteAnnounced(c catalog.Catalog) {
 		if err != nil {
 			return err
 		}
-		return f.noteAnnounced(current, manifestsOf(c.Models)...)
+		return f.announced.note(current, manifestsOf(c.Models)...)
 	})
 }
 
@@ -65,31 +69,31 @@ func (f *Folder) NoteAnnounced(c catalog.Catalog) {
 // those may wait for the seed, since to hold back any other would undo a replacement. That no tracker at hand lists a version
 // rules another copy out only if that tracker is sure of its catalogue.
 func (f *Folder) neverAnnounced(c catalog.Catalog, trackerIsSure bool) []catalog.Model {
-	announced := f.announced()
-	own := f.ownProvenance()
+	announced := f.announced.list()
+	own := f.notes.own()
 	return slices.DeleteFunc(slices.Clone(c.Models), func(m catalog.Model) bool {
 		cameWithCopy := own.Unconfirmed && !slices.Contains(own.Released, m.Manifest)
 		return (cameWithCopy && !trackerIsSure) || slices.Contains(announced, m.Manifest)
 	})
 }
 
-// noteAnnounced adds some versions to announcedFile, and drops any other that c does not offer. The caller must hold the folder's lock.
-func (f *Folder) noteAnnounced(c catalog.Catalog, versions ...manifest.Hash) error {
-	stillOffered := slices.DeleteFunc(f.announced(), func(h manifest.Hash) bool { return !c.IsReleased(h.ModelID()) })
-	return f.setAnnounced(union(slices.Clone(versions), stillOffered...))
+// note adds some versions to announcedFile, and drops any other that c does not offer. The caller must hold the folder's lock.
+func (a announcements) note(c catalog.Catalog, versions ...manifest.Hash) error {
+	stillOffered := slices.DeleteFunc(a.list(), func(h manifest.Hash) bool { return !c.IsReleased(h.ModelID()) })
+	return a.set(union(slices.Clone(versions), stillOffered...))
 }
 
-func (f *Folder) setAnnounced(versions []manifest.Hash) error {
-	if slices.Equal(versions, f.announced()) {
+func (a announcements) set(versions []manifest.Hash) error {
+	if slices.Equal(versions, a.list()) {
 		return nil
 	}
 	text, _ := json.Marshal(versions) // Hashes always marshal.
-	return errors.Join(durable.Mkdir(f.path(historyDir), 0o755), durable.WriteFile(f.history().file(announcedFile), text, 0o644))
+	return errors.Join(durable.Mkdir(filepath.Dir(string(a)), 0o755), durable.WriteFile(string(a), text, 0o644))
 }
 
-// announced returns what announcedFile lists.
-func (f *Folder) announced() (versions []manifest.Hash) {
-	text, _ := os.ReadFile(f.history().file(announcedFile))
+// list returns what announcedFile lists.
+func (a announcements) list() (versions []manifest.Hash) {
+	text, _ := os.ReadFile(string(a))
 	_ = json.Unmarshal(text, &versions) // Without the record, the nodes' catalogues decide.
 	return versions
 }

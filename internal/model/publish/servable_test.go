@@ -179,7 +179,7 @@ func TestAReleaseWaitsAlthoughAnEarlierBuildRecordedTheStagedVersion(t *testing.
 	served := publishTiny(t, f, "m", 1)
 	staged := stageTiny(t, f, "m", 2)
 	tracker := backUp(t, f)
-	check(t, f.setAnnounced([]manifest.Hash{served, staged}), f.Release("m", staged))
+	check(t, f.announced.set([]manifest.Hash{served, staged}), f.Release("m", staged))
 	if _, heldBack, err := hearing(f, tracker).Interim(); heldBack == nil {
 		t.Errorf("the release goes out without the seed: %v", err)
 	}

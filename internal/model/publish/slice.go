@@ -3,7 +3,6 @@ package publish
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -123,9 +122,9 @@ func (f *Folder) Publish(ctx context.Context, path string, opts Options) (*manif
 		if _, err := s.files.CheckUnchanged(); cmp.Or(ctx.Err(), err) != nil {
 			return cmp.Or(ctx.Err(), err)
 		}
-		d.before = append(d.before, func() error { return f.saveHashes(s) })
-		savePaths := func() error { return f.savePaths(s) }
-		if _, err := os.Stat(f.modelPath(s.manifest.Hash(), filesSuffix)); err == nil {
+		d.before = append(d.before, func() error { return f.models.saveHashes(s) })
+		savePaths := func() error { return f.models.savePaths(s) }
+		if _, err := os.Stat(f.models.path(s.manifest.Hash(), filesSuffix)); err == nil {
 			// A running seed may be serving this very model from other files, and must go on doing so
 			// if the catalogue cannot be saved.
 			d.after = append(d.after, savePaths)
@@ -157,7 +156,7 @@ func (f *Folder) Slice(ctx context.Context, path string, opts Options) (*manifes
 		return nil, err
 	}
 	defer s.close()
-	return s.manifest, errors.Join(f.saveHashes(s), f.savePaths(s))
+	return s.manifest, errors.Join(f.models.saveHashes(s), f.models.savePaths(s))
 }
 
 // A slicedModel has been hashed, but has no records in the folder yet.
@@ -195,8 +194,8 @@ func (f *Folder) slice(ctx context.Context, path string, opts Options) (_ *slice
 	if err := opts.check(ctx, s.files); err != nil {
 		return nil, err
 	}
-	f.removeAbandonedHashes()
-	if err := f.hash(ctx, s, opts, manifest.Options{ChunkBytes: opts.ChunkBytes, Projector: opts.Projector}); err != nil {
+	removeOld(string(f.models), slicingPattern, 24*time.Hour) // A command that was killed while it hashed has left those.
+	if err := f.models.hash(ctx, s, opts, manifest.Options{ChunkBytes: opts.ChunkBytes, Projector: opts.Projector}); err != nil {
 		return nil, err
 	}
 	if err := f.keepFirstLayout(ctx, s, opts); err != nil {
@@ -212,27 +211,14 @@ func (f *Folder) slice(ctx context.Context, path string, opts Options) (_ *slice
 const slicingPattern = "slicing.*" + durable.TempSuffix
 
 // hash gives s its manifest and its chunks' hashes.
-func (f *Folder) hash(ctx context.Context, s *slicedModel, opts Options, cut manifest.Options) (err error) {
-	if s.chunks, err = os.CreateTemp(f.path(ModelsDir), slicingPattern); err != nil {
+func (dir modelDir) hash(ctx context.Context, s *slicedModel, opts Options, cut manifest.Options) (err error) {
+	if s.chunks, err = os.CreateTemp(string(dir), slicingPattern); err != nil {
 		return err
 	}
 	s.manifest, err = makeManifest(s.files, opts.Name, cut, func(layout *manifest.Layout) ([]manifest.Hash, error) {
 		return hashSlices(ctx, s.files, layout, reading{workers: min(runtime.GOMAXPROCS(0), maxWorkers), bytesAtOnce: manifest.DefaultChunkBytes}, s.chunks, opts.Progress)
 	})
 	return err
-}
-
-// removeAbandonedHashes deletes what commands that were killed while they hashed have left. It ignores
-// errors, because a file that stays only wastes space.
-func (f *Folder) removeAbandonedHashes() {
-	const abandonedAfter = 24 * time.Hour
-	files, _ := os.ReadDir(f.path(ModelsDir))
-	for _, file := range files {
-		isHashes, _ := filepath.Match(slicingPattern, file.Name())
-		if info, err := file.Info(); isHashes && err == nil && time.Since(info.ModTime()) > abandonedAfter {
-			_ = os.Remove(filepath.Join(f.dir, ModelsDir, file.Name()))
-		}
-	}
 }
 
 // keepFirstLayout hashes s again as the first releases cut models, if one of them may have published
@@ -243,7 +229,7 @@ func (f *Folder) keepFirstLayout(ctx context.Context, s *slicedModel, opts Optio
 		return nil
 	}
 	old := &slicedModel{files: s.files}
-	err := f.hash(ctx, old, opts, firstCut(opts))
+	err := f.models.hash(ctx, old, opts, firstCut(opts))
 	if err == nil && slices.Contains(candidates, old.manifest.Hash()) {
 		*s, *old = *old, *s
 	}
@@ -271,7 +257,7 @@ func (f *Folder) firstLayoutVersions(m *manifest.Manifest, layout *manifest.Layo
 		return nil
 	}
 	c, _ := f.Catalog() // The command fails by itself if it cannot read the catalogue.
-	for _, entry := range f.entriesOf(c, m.Name()) {
+	for _, entry := range f.names.entriesOf(c, m.Name()) {
 		if entry.Manifest == m.Hash() {
 			break
 		}
@@ -312,36 +298,6 @@ func defaultName(firstFile string, parts int) string {
 	name := strings.TrimSuffix(firstFile, gguf.PartName("", 0, parts))
 	name = strings.TrimSuffix(strings.ToLower(name), ".gguf")
 	return strings.Join(strings.Fields(name), "-")
-}
-
-// saveHashes saves a model's manifest and its chunks' hashes. Both are fixed by the model's hash, so
-// saving them again changes nothing for a seed that is using them.
-func (f *Folder) saveHashes(s *slicedModel) error {
-	// Let everyone read the file, because the seed may run as another user than the operator.
-	if err := durable.Chmod(s.chunks, 0o644); err != nil {
-		return err
-	}
-	if err := durable.Commit(s.chunks, f.modelPath(s.manifest.Hash(), chunksSuffix)); err != nil {
-		return err
-	}
-	return f.saveManifest(s.manifest)
-}
-
-func (f *Folder) saveManifest(m *manifest.Manifest) error {
-	return durable.WriteFile(f.modelPath(m.Hash(), manifestSuffix), m.Raw(), 0o644)
-}
-
-// savePaths records where a model's files are.
-func (f *Folder) savePaths(s *slicedModel) error {
-	var paths []string
-	for _, file := range s.files {
-		paths = append(paths, file.Name())
-	}
-	list, err := json.MarshalIndent(paths, "", "\t")
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(f.modelPath(s.manifest.Hash(), filesSuffix), list, 0o644)
 }
 
 // hashSlices returns the slices' hashes, and writes their chunks' hashes to out unless that is nil.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -29,6 +30,9 @@ const (
 	pathsInterval = 2 * time.Second
 	retryInterval = 10 * time.Second
 )
+
+// A modelDir is the folder that has the records of the published versions.
+type modelDir string
 
 // Source is what a seed needs in order to serve one model. It holds no open files.
 type Source struct {
@@ -58,9 +62,9 @@ func (s *Source) ChunkHashes(i int) (manifest.ChunkHashes, error) {
 	return slice.VerifyHashes(raw)
 }
 
-func (f *Folder) source(entry catalog.Model) (*Source, error) {
+func (dir modelDir) source(entry catalog.Model) (*Source, error) {
 	h := entry.Manifest
-	raw, err := os.ReadFile(f.modelPath(h, manifestSuffix))
+	raw, err := os.ReadFile(dir.path(h, manifestSuffix))
 	if err != nil {
 		return nil, err
 	}
@@ -68,21 +72,21 @@ func (f *Folder) source(entry catalog.Model) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	profile, _ := os.ReadFile(f.modelPath(h, profileSuffix)) // A model can do without.
+	profile, _ := os.ReadFile(dir.path(h, profileSuffix)) // A model can do without.
 	if !needsSeed(entry) {
 		return &Source{Manifest: m, Profile: profile}, nil
 	}
-	s := &Source{Manifest: m, Profile: profile, chunksPath: f.modelPath(h, chunksSuffix), offsets: hashOffsets(m.Layout)}
+	s := &Source{Manifest: m, Profile: profile, chunksPath: dir.path(h, chunksSuffix), offsets: hashOffsets(m.Layout)}
 	// Reading the last slice's hashes shows that their file is there, and is whole.
 	if _, err := s.ChunkHashes(m.Len() - 1); err != nil {
 		return nil, err
 	}
-	list, err := os.ReadFile(f.modelPath(h, filesSuffix))
+	list, err := os.ReadFile(dir.path(h, filesSuffix))
 	if err != nil {
 		return nil, err
 	}
 	if json.Unmarshal(list, &s.Paths) != nil || len(s.Paths) != len(m.FileBytes()) {
-		return nil, fmt.Errorf("%s is damaged: it should list the paths of the model's %d files", f.modelPath(h, filesSuffix), len(m.FileBytes()))
+		return nil, fmt.Errorf("%s is damaged: it should list the paths of the model's %d files", dir.path(h, filesSuffix), len(m.FileBytes()))
 	}
 	return s, nil
 }
@@ -90,8 +94,8 @@ func (f *Folder) source(entry catalog.Model) (*Source, error) {
 // needsSeed reports whether a version's weights come from the operator's files.
 func needsSeed(m catalog.Model) bool { return m.URL == "" && m.Publisher == "" }
 
-func (f *Folder) modelPath(h manifest.Hash, suffix string) string {
-	return filepath.Join(f.dir, ModelsDir, h.String()+suffix)
+func (dir modelDir) path(h manifest.Hash, suffix string) string {
+	return filepath.Join(string(dir), h.String()+suffix)
 }
 
 // Snapshot holds one version of the folder's catalogue, and what a seed needs in order to serve its
@@ -110,7 +114,7 @@ func (f *Folder) Snapshot() (Snapshot, error) {
 	envelope, c, err := f.read()
 	s := Snapshot{Envelope: envelope, Catalog: c}
 	for _, entry := range c.All() {
-		source, sourceErr := f.source(entry)
+		source, sourceErr := f.models.source(entry)
 		if sourceErr != nil && entry.Publisher != "" {
 			continue // It was published after a backup, and the donors have its manifest.
 		} else if sourceErr != nil {
@@ -156,7 +160,7 @@ func (f *Folder) Follow(ctx context.Context, log *slog.Logger, apply func(Snapsh
 		due := !bytes.Equal(envelope, seen) || (!retryAt.IsZero() && time.Now().After(retryAt))
 		if !due && time.Since(pathsReadAt) >= pathsInterval {
 			pathsReadAt = time.Now()
-			due = slices.ContainsFunc(s.Sources, f.hasMoved)
+			due = slices.ContainsFunc(s.Sources, f.models.hasMoved)
 		}
 		if due {
 			var err error
@@ -181,9 +185,39 @@ func (f *Folder) Follow(ctx context.Context, log *slog.Logger, apply func(Snapsh
 }
 
 // hasMoved reports whether the folder now records other paths for a model than s has.
-func (f *Folder) hasMoved(s *Source) bool {
+func (dir modelDir) hasMoved(s *Source) bool {
 	var paths []string
-	list, _ := os.ReadFile(f.modelPath(s.Manifest.Hash(), filesSuffix)) // A record that cannot be read names no other paths.
+	list, _ := os.ReadFile(dir.path(s.Manifest.Hash(), filesSuffix)) // A record that cannot be read names no other paths.
 	isWhole := json.Unmarshal(list, &paths) == nil && len(paths) == len(s.Paths)
 	return isWhole && !slices.Equal(paths, s.Paths)
+}
+
+// saveHashes saves a model's manifest and its chunks' hashes. Both are fixed by the model's hash, so
+// saving them again changes nothing for a seed that is using them.
+func (dir modelDir) saveHashes(s *slicedModel) error {
+	// Let everyone read the file, because the seed may run as another user than the operator.
+	if err := durable.Chmod(s.chunks, 0o644); err != nil {
+		return err
+	}
+	if err := durable.Commit(s.chunks, dir.path(s.manifest.Hash(), chunksSuffix)); err != nil {
+		return err
+	}
+	return dir.saveManifest(s.manifest)
+}
+
+func (dir modelDir) saveManifest(m *manifest.Manifest) error {
+	return durable.WriteFile(dir.path(m.Hash(), manifestSuffix), m.Raw(), 0o644)
+}
+
+// savePaths records where a model's files are.
+func (dir modelDir) savePaths(s *slicedModel) error {
+	var paths []string
+	for _, file := range s.files {
+		paths = append(paths, file.Name())
+	}
+	list, err := json.MarshalIndent(paths, "", "\t")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(dir.path(s.manifest.Hash(), filesSuffix), list, 0o644)
 }

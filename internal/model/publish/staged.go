@@ -54,8 +54,8 @@ func (f *Folder) release(name string, h manifest.Hash, supplied bool) error {
 		}
 		d.list(entry, popularity.Profile{})
 		if supplied {
-			otherNames := without(f.announced(), manifestsOf(f.entriesOf(d.parent, name))...)
-			d.after = append(d.after, func() error { return f.noteAnnounced(d.Catalog, append(otherNames, h)...) })
+			otherNames := without(f.announced.list(), manifestsOf(f.names.entriesOf(d.parent, name))...)
+			d.after = append(d.after, func() error { return f.announced.note(d.Catalog, append(otherNames, h)...) })
 		}
 		return nil
 	})
@@ -141,7 +141,7 @@ func (d *draft) withoutLateCancellations(retired []catalog.RetiredVersion, their
 			if stamp.Version+1 != r.WithdrawnIn {
 				return false
 			}
-			before, _ := d.folder.earlier(d.parent, stamp) // A catalogue that is not kept stages nothing.
+			before, _ := d.folder.History.earlier(d.parent, stamp) // A catalogue that is not kept stages nothing.
 			return before.IsStaged(r.Manifest.ModelID())
 		})
 	})

@@ -3,6 +3,7 @@ package publish
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -56,7 +57,7 @@ func TestAMoveDoesNotReviveAStolenKeyOnANodeThatKnowsOfTheTheft(t *testing.T) {
 	if got := c.RetiredBy(declared, atFork(moved, c, declared)); !slices.Equal(got, []manifest.ModelID{forged.ModelID()}) {
 		t.Errorf("a node that heard the thief first suspends %v", got)
 	}
-	if c.SetParents(declared); c.Follows(declared) {
+	if c.SetParentsSince(math.MaxUint64, declared); c.Follows(declared) {
 		t.Error("the thief gets in by claiming the swarm's catalogue as an ancestor")
 	}
 }

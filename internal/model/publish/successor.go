@@ -77,8 +77,8 @@ func TakeOver(dir string, t Takeover) (*Folder, error) {
 		return nil, err
 	}
 	return f, f.update(func(d *draft) error {
-		if _, err := f.loadTicket(PublicInvite); err != nil && t.Ticket.Private() != nil && t.Ticket.Key() == d.PublicTicket {
-			d.before = append(d.before, func() error { return f.saveTicket(PublicInvite, t.Ticket) })
+		if _, err := f.tickets.load(PublicInvite); err != nil && t.Ticket.Private() != nil && t.Ticket.Key() == d.PublicTicket {
+			d.before = append(d.before, func() error { return f.tickets.save(PublicInvite, t.Ticket) })
 		} else if _, err := d.admit(OperatorInvite); err != nil {
 			return err
 		}

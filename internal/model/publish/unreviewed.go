@@ -39,8 +39,8 @@ var ErrUnexplained = errors.New("the operator's folder was behind the swarm at t
 
 // CheckExplained returns ErrUnexplained until the operator has accepted or undone such changes.
 func CheckExplained(f *Folder) error {
-	_, err := os.Stat(f.history().file(alarmFile))
-	if _, _, pending := f.history().unreviewed(); err == nil && pending {
+	_, err := os.Stat(f.History.file(alarmFile))
+	if _, _, pending := f.History.unreviewed(); err == nil && pending {
 		return ErrUnexplained
 	}
 	return nil
@@ -55,19 +55,19 @@ func FollowSwarm(f *Folder, seed wire.PeerID) (CaughtUp, error) {
 		movesSeed := d.parent.IsOperator(seed) && d.SeedAddrs[seed] != d.parent.SeedAddrs[seed]
 		hasQuestion := envelope == nil || len(d.conflicts) > 0 || d.parent.LacksTheftOf(d.Charter)
 		// The operator's own changes must never lie between the two catalogues, or they would be undone as a thief's.
-		_, last, pending := f.history().unreviewed()
+		_, last, pending := f.History.unreviewed()
 		changedSince := pending && last.Stamp() != d.parent.Stamp()
 		if hasQuestion || removesSeed || movesSeed || changedSince {
 			return ErrBehind
 		}
 		err := durable.Mkdir(f.path(historyDir), 0o755)
 		if !f.MayBeOld() {
-			err = errors.Join(err, durable.WriteFile(f.history().file(alarmFile), nil, 0o644))
+			err = errors.Join(err, durable.WriteFile(f.History.file(alarmFile), nil, 0o644))
 		}
 		if !pending {
-			err = errors.Join(err, durable.WriteFile(f.history().file(beforeFile), d.parentEnvelope, 0o644))
+			err = errors.Join(err, durable.WriteFile(f.History.file(beforeFile), d.parentEnvelope, 0o644))
 		}
-		return errors.Join(err, durable.WriteFile(f.history().file(afterFile), envelope, 0o644))
+		return errors.Join(err, durable.WriteFile(f.History.file(afterFile), envelope, 0o644))
 	})
 }
 
@@ -88,7 +88,7 @@ func (h History) markReviewed() error {
 
 // review adds the unreviewed changes to what a CatchUp has done. It accepts them, or dismisses them if only the folder's own are kept.
 func review(f *Folder, done *CaughtUp, keep Side, dryRun bool) error {
-	before, after, pending := f.history().unreviewed()
+	before, after, pending := f.History.unreviewed()
 	if !pending {
 		return nil
 	}
@@ -114,12 +114,12 @@ func review(f *Folder, done *CaughtUp, keep Side, dryRun bool) error {
 	if dryRun {
 		return nil
 	}
-	return f.history().markReviewed()
+	return f.History.markReviewed()
 }
 
 // undoUnreviewed takes the unreviewed changes out of the draft, apart from the root key's. What has been changed again since stays.
 func (d *draft) undoUnreviewed() {
-	before, after, pending := d.folder.history().unreviewed()
+	before, after, pending := d.folder.History.unreviewed()
 	if !pending {
 		return
 	}
@@ -127,7 +127,7 @@ func (d *draft) undoUnreviewed() {
 	d.Catalog = merge(after, before, d.Catalog)
 	d.Charter = charter
 	d.RevokedDonors = mergeSets(after.RevokedDonors, before.RevokedDonors, d.RevokedDonors)
-	d.after = append(d.after, d.folder.history().markReviewed)
+	d.after = append(d.after, d.folder.History.markReviewed)
 }
 
 // checkUnreviewedAreRecent returns an error if the answer to a theft must not decide about the unreviewed changes by itself.

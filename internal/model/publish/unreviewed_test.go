@@ -58,7 +58,7 @@ func TestChangesThatWereTakenUnseenAreUndoneAsAThiefs(t *testing.T) {
 func TestChangesThatTheOperatorHasAcceptedOutlastATheft(t *testing.T) {
 	f, before, after := followedFolder(t)
 	longAgo := time.Now().Add(-reviewTime - time.Hour)
-	check(t, os.Chtimes(f.history().file(beforeFile), longAgo, longAgo))
+	check(t, os.Chtimes(f.History.file(beforeFile), longAgo, longAgo))
 	if err := f.RotateStolenKey(); !errors.Is(err, ErrUnreviewed) {
 		t.Fatalf("a theft, long after the changes were taken: %v", err)
 	}

@@ -88,7 +88,7 @@ func (f *Folder) PublishURL(ctx context.Context, address string, open func(addre
 	entry := opts.entry(model.manifest, model.headers)
 	entry.URL = model.firstFileURL
 	err = f.update(func(d *draft) error {
-		d.before = append(d.before, func() error { return f.saveManifest(model.manifest) })
+		d.before = append(d.before, func() error { return f.models.saveManifest(model.manifest) })
 		return cmp.Or(ctx.Err(), d.publish(entry, model.headers[0].Metadata, profile, opts.Staged))
 	})
 	if err == nil {

@@ -1,0 +1,114 @@
+package publish
+
+import (
+	"cmp"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// provenanceFile, in the history, holds a provenance.
+const provenanceFile = "provenance.json"
+
+// A provenance lets a folder notice that it has been restored or copied.
+type provenance struct {
+	// SavedNs is the time of change that the catalogue's file had when this folder saved it. A copy of
+	// the file has another.
+	SavedNs int64 `json:"saved_ns"`
+	// Restored is the catalogue with which the folder was last restored, or has since caught up. It is
+	// zero once the folder has overruled the swarm by declaring a theft.
+	Restored catalog.Stamp `json:"restored,omitzero"`
+	// Precautions are those that the operator has taken since, while the folder may have been behind.
+	Precautions precautions `json:"precautions,omitzero"`
+	// Unconfirmed means that no change since the restore was made with a tracker's word that the folder is current.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Released lists the current versions that this very folder has released, and that so did not come with a backup.
+	Released []manifest.Hash `json:"released,omitempty"`
+	milestones
+}
+
+// provenanceNotes keeps a provenance in a file, for the catalogue in another.
+type provenanceNotes struct{ path, catalogPath string }
+
+// milestones are versions of the catalogue that the folder remembers. They are as true of a backup as of the folder itself.
+type milestones struct {
+	// Agreed is the latest version that is known to have been the swarm's newest. The two may have parted at any time since.
+	Agreed uint64 `json:"agreed,omitempty"`
+	// Discarded is the version in which the operator last ran discard.
+	Discarded uint64 `json:"discarded,omitempty"`
+}
+
+// milestonesUpTo returns the folder's milestones, given its catalogue. If they are lost, that catalogue stands for both.
+func (n provenanceNotes) milestonesUpTo(current catalog.Catalog) milestones {
+	p, _ := n.saved()
+	return milestones{
+		Agreed:    min(cmp.Or(p.Agreed, current.Version), current.Version),
+		Discarded: min(cmp.Or(p.Discarded, current.Version), current.Version),
+	}
+}
+
+func (n provenanceNotes) saved() (p provenance, readable bool) {
+	text, _ := os.ReadFile(n.path)
+	err := json.Unmarshal(text, &p)
+	return p, err == nil
+}
+
+// MayBeOld reports whether the folder has been restored or copied, and has not made a change since with a tracker's word
+// that it is current.
+func (f *Folder) MayBeOld() bool { return f.notes.own().Unconfirmed }
+
+// own returns what the folder itself has noted, and not what came with a backup.
+func (n provenanceNotes) own() provenance {
+	p, readable := n.saved()
+	if !readable || p.SavedNs != n.catalogChangedNs() {
+		return provenance{Unconfirmed: true}
+	}
+	return p
+}
+
+// restoredWith returns the catalogue that the folder had when it was last restored, given the one that
+// it has now. It returns zero if the folder has never been restored, or that no longer matters.
+func (n provenanceNotes) restoredWith(current catalog.Catalog) catalog.Stamp {
+	p, readable := n.saved()
+	switch {
+	case !readable:
+		return current.Stamp()
+	case p.SavedNs == n.catalogChangedNs():
+		return p.Restored
+	case p.Restored == catalog.Stamp{}, p.Restored == current.Stamp():
+		return current.Stamp()
+	}
+	return restoredTwice
+}
+
+// restoredTwice is the stamp of no catalogue. It means that the folder has signed since an earlier restore. It may have been restored
+// again, or only given another owner, so the swarm may or may not have those changes.
+var restoredTwice = catalog.Stamp{Digest: 1}
+
+// provenance returns what the folder is to note once the draft has been saved.
+func (d *draft) provenance() provenance {
+	released := slices.DeleteFunc(slices.Clone(d.released), func(h manifest.Hash) bool { return !d.IsReleased(h.ModelID()) })
+	return provenance{Restored: d.restored, Precautions: d.precautions, Unconfirmed: d.unconfirmed, Released: released, milestones: d.milestones}
+}
+
+// noteSaved records that the folder itself has just saved its catalogue.
+func (n provenanceNotes) noteSaved(p provenance) {
+	p.SavedNs = n.catalogChangedNs()
+	text, _ := json.Marshal(p)
+	_ = durable.Mkdir(filepath.Dir(n.path), 0o755)
+	_ = os.WriteFile(n.path, text, 0o644)
+}
+
+func (n provenanceNotes) catalogChangedNs() int64 {
+	file, err := os.Open(n.catalogPath)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	return durable.ChangeTimeNs(file)
+}
