@@ -116,6 +116,8 @@ func problemOfDonor(n *node.Donor) string {
 // names them.
 func problemOfSeed(n *node.Seed) string {
 	switch err := n.CheckOperator(); {
+	case errors.Is(err, publish.ErrUnexplained):
+		return err.Error()
 	case err != nil && !errors.Is(err, publish.ErrBehind):
 		return "the operator's catalogue cannot be read"
 	case n.LacksRecords():
