@@ -30,6 +30,7 @@ func newRun() *cobra.Command {
 		opts      run.Options
 		draw      planFlags
 		noProfile bool
+		birthday  bool
 		slow      int
 	)
 	cmd := &cobra.Command{
@@ -44,6 +45,10 @@ func newRun() *cobra.Command {
 			if err := slowDown(cmd, slow, opts.Links); err != nil {
 				return err
 			}
+			if birthday && opts.Links != member.KernelLinks {
+				return errors.New("--birthday needs --links kernel")
+			}
+			p.Birthday = birthday
 			opts.UsageProfile = !noProfile && opts.System != "libtorrent" // libtorrent cannot use a profile.
 			return runPlan(cmd, p, opts)
 		},
@@ -57,6 +62,7 @@ func newRun() *cobra.Command {
 	flags.IntVar(&slow, "slow", 1, "make each second of the run last `N`, so that it needs N times fewer cores; only on emulated links")
 	flags.IntVar(&opts.ChunkKiB, "chunk-kib", 256, "the size of a chunk in KiB, before the scenario's scale shrinks it")
 	flags.BoolVar(&noProfile, "no-profile", false, noProfileHelp)
+	flags.BoolVar(&birthday, "birthday", false, "let cone and symmetric NATs meet by birthday punches, which the scenarios' rules forbid; only on kernel links")
 	flags.BoolVar(&opts.Keep, "keep", false, "keep the nodes' data folders in DIR/nodes after the run")
 	flags.BoolVar(&opts.Debug, "debug", false, "have the nodes log in detail")
 	flags.IntVar(&opts.Profile, "profile", 0, "write CPU and heap profiles of `N` nodes of each group to DIR/profiles")

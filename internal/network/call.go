@@ -33,13 +33,17 @@ type channel interface {
 // or its acceptance. The call goes through one tracker, and through the others too
 // if that one declines or is late.
 func (cn *connector) call(ctx context.Context, m *wire.Call) (*transport.Stream, reply, error) {
-	to := m.Peer
-	channels, err := cn.channelsTo(ctx, to)
+	channels, err := cn.channelsTo(ctx, m.Peer)
 	if err != nil {
 		return nil, reply{}, err
 	}
-	c := cn.calls.place(to, len(channels))
+	c := cn.calls.place(m.Peer, len(channels))
 	defer cn.calls.hangUp(c)
+	return cn.ring(ctx, c, channels, m)
+}
+
+// ring is call for a call that has been placed, through the given channels.
+func (cn *connector) ring(ctx context.Context, c *call, channels []channel, m *wire.Call) (*transport.Stream, reply, error) {
 	m.Token = c.token
 	if cn.host.switchboard != nil {
 		// When a tracker wants a connection itself, it sends the request straight to the peer, so it must name itself
@@ -129,6 +133,8 @@ func (cn *connector) answer(tracker wire.Peer, ch channel, m *wire.Call) {
 	case !isNew:
 	case !room:
 		ch.send(&wire.Reply{Token: m.Token, Peer: m.Peer})
+	case m.Way == wire.WayPunch && m.BirthdayReach != 0:
+		ch.send(cn.answerBirthday(m))
 	case m.Way == wire.WayPunch:
 		ch.send(cn.answerPunch(m))
 	case m.Peer == tracker.ID:
@@ -152,7 +158,14 @@ func (cn *connector) answerReverse(m *wire.Call, addrs []string, dial dialer) {
 	ctx, cancel := context.WithTimeout(cn.host.ctx, cn.withGrace(dialTimeout))
 	p, err := cn.dialAddrs(ctx, m.Peer, addrs, dial)
 	cancel()
-	if err == nil && (opening{Protocol: callBack, Token: m.Token}).send(p) == nil {
+	if err == nil {
+		cn.serveCaller(p, m.Token)
+	}
+}
+
+// serveCaller tells a peer which of its calls a stream that this node has dialled is for, and lets that peer open it.
+func (cn *connector) serveCaller(p *transport.Stream, token uint64) {
+	if (opening{Protocol: callBack, Token: token}).send(p) == nil {
 		cn.host.serve(p)
 	}
 }

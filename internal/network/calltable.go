@@ -1,6 +1,7 @@
 package network
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"maps"
@@ -49,6 +50,16 @@ type call struct {
 	to      wire.PeerID
 	replies chan reply
 	streams chan *transport.Stream
+}
+
+// awaitStream waits for the peer to dial back.
+func (c *call) awaitStream(ctx context.Context) (*transport.Stream, error) {
+	select {
+	case p := <-c.streams:
+		return p, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 // A reply is a peer's answer to a call, together with the tracker that forwarded it.

@@ -56,10 +56,11 @@ func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts D
 	defer context.AfterFunc(h.ctx, cancel)()
 
 	to = h.introducers.address(to)
-	r := h.connector.routeTo(to)
+	r := h.connector.routeFor(protocol, to)
 	if opts.OnlyDirect {
 		r.reverse = false
 		r.punch = false
+		r.birthday = false
 	}
 	p, path, err := h.connector.connect(ctx, to, r, protocol)
 	mayRelay := opts.AllowRelay && ctx.Err() == nil
@@ -97,12 +98,20 @@ func (h *Host) Reaches(to wire.Peer) bool {
 	return !h.connector.routeTo(to).hopeless()
 }
 
+// ReachesForWeights is Reaches for the Exchange protocol. That has one more way while its ration lasts, so the answer may soon change.
+func (h *Host) ReachesForWeights(to wire.Peer) bool {
+	to, _ = h.introducers.locate(to)
+	return !h.connector.routeFor(Exchange, to).hopeless()
+}
+
 // A connector finds a path to a peer for its Host: by a direct dial, by a call that a tracker
 // passes on (call.go), or through a relay (circuit.go). It also answers other peers' calls.
 type connector struct {
 	host  *Host
 	calls *callTable
 	holes holes
+	// birthdays is nil if the Host makes no birthday punches.
+	birthdays *birthdayRation
 	// grace is the extra time, as a time.Duration, that a round trip may take because this node is short of
 	// CPU. Host.SetGrace sets it.
 	grace atomic.Int64
@@ -124,6 +133,7 @@ type route struct {
 	unproven []string
 	reverse  bool
 	punch    bool
+	birthday bool
 	// failedBefore means that some ways have been left out, because they have failed lately.
 	failedBefore bool
 }
@@ -132,7 +142,15 @@ type route struct {
 func (r route) hasGuesses() bool { return len(r.nearby)+len(r.unproven) > 0 }
 
 func (r route) hopeless() bool {
-	return len(r.announced)+len(r.direct) == 0 && !r.hasGuesses() && !r.reverse && !r.punch
+	return len(r.announced)+len(r.direct) == 0 && !r.hasGuesses() && !r.reverse && !r.punch && !r.birthday
+}
+
+// routeFor is routeTo, with a birthday punch if the protocol is worth one and there is no other way.
+func (cn *connector) routeFor(protocol Protocol, to wire.Peer) route {
+	r := cn.routeTo(to)
+	isNeeded := protocol == Exchange && r.hopeless()
+	r.birthday = isNeeded && cn.mayMeetByBirthday(to.Families().IPv4) && !cn.calls.failedBefore(to.ID)
+	return r
 }
 
 // routeTo returns the ways to a peer, without those through NAT if they have failed lately.
@@ -280,6 +298,9 @@ func (cn *connector) connect(ctx context.Context, to wire.Peer, r route, protoco
 	}
 	if r.punch {
 		add(Punched, addrWait, func(ctx context.Context) (*transport.Stream, error) { return cn.punch(ctx, to) })
+	}
+	if r.birthday {
+		add(Punched, 0, func(ctx context.Context) (*transport.Stream, error) { return cn.dialBirthday(ctx, to) })
 	}
 	if addr, open := cn.holes.to(to.ID); open && (r.punch || r.reverse) && len(r.direct) == 0 {
 		add(Punched, fallbackWait, func(ctx context.Context) (*transport.Stream, error) { return cn.dialHole(ctx, to.ID, addr) })

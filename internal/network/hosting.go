@@ -22,6 +22,8 @@ type Hosting struct {
 	// AtHome makes a seed or a tracker yield bandwidth to the other users of
 	// its Internet connection, as a volunteer does.
 	AtHome bool
+	// NoBirthday keeps the Host from making birthday punches, for a test bench whose rules allow none.
+	NoBirthday bool
 
 	// OnCaller, if set, is called for each peer that connects to the Host,
 	// directly or through a relay. It must not block.

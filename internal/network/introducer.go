@@ -126,13 +126,13 @@ func (i *Introducer) mayName(addr netip.AddrPort) bool {
 		return true
 	}
 	// A public IPv6 address may belong to a machine on this node's own LAN, so it needs checking too.
-	atHome := isInAny(i.host.ownIPv6Subnets(), ip)
+	atHome := isInAny(i.host.connector.ownIPv6Subnets(), ip)
 	return !atHome || SubnetOf(own).Contains(ip)
 }
 
 // ownIPv6Subnets returns the public IPv6 subnets that this machine is in.
-func (h *Host) ownIPv6Subnets() (subnets []netip.Prefix) {
-	for _, ip := range h.localIPs() {
+func (cn *connector) ownIPv6Subnets() (subnets []netip.Prefix) {
+	for _, ip := range cn.host.localIPs() {
 		if isPublic6(ip) {
 			subnets = append(subnets, SubnetOf(ip))
 		}
@@ -154,9 +154,12 @@ func (i *Introducer) permitDial(id wire.PeerID, addr netip.AddrPort) bool {
 // Hear takes a message from the introducer, and reports whether it was one for the Host.
 func (i *Introducer) Hear(message wire.Message) bool {
 	switch m := message.(type) {
+	// A birthday punch sends too many packets to be aimed on a stand-in's word.
 	case *wire.Call:
+		m.BirthdayReach = 0
 		i.takeCall(m)
 	case *wire.Reply:
+		m.Birthday = false
 		m.Accepted = m.Accepted && i.permitDial(m.Peer, m.Addr)
 		i.host.connector.calls.replied(i.id, m)
 	case *wire.Observed:

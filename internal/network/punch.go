@@ -34,7 +34,7 @@ func punchable(a, b wire.Reach) bool {
 func (cn *connector) punch(ctx context.Context, to wire.Peer) (*transport.Stream, error) {
 	m := &wire.Call{Peer: to.ID, Way: wire.WayPunch}
 	if i := slices.IndexFunc(to.Addrs, func(addr string) bool { return isPublic6(ipOf(addr)) }); i >= 0 {
-		m.IPv6 = cn.host.ownIPv6Toward(ipOf(to.Addrs[i]))
+		m.IPv6 = cn.ownIPv6Toward(ipOf(to.Addrs[i]))
 	}
 	_, r, err := cn.call(ctx, m)
 	if err != nil {
@@ -79,7 +79,7 @@ func (cn *connector) answerPunch(m *wire.Call) *wire.Reply {
 		cn.knock(m.IPv6)
 		caller = m.IPv6
 	}
-	return &wire.Reply{Token: m.Token, Peer: m.Peer, Accepted: true, IPv6: cn.host.ownIPv6Toward(caller.Addr())}
+	return &wire.Reply{Token: m.Token, Peer: m.Peer, Accepted: true, IPv6: cn.ownIPv6Toward(caller.Addr())}
 }
 
 // knock sends a packet that opens this node's NAT to an address. One keeps it open for long enough; a second
@@ -94,7 +94,7 @@ func (cn *connector) knock(addr netip.AddrPort) {
 // permitsStated reports whether packets may go to the IPv6 address that a peer has stated, and counts them if so.
 // A peer that was observed over IPv6 has no need to state one.
 func (cn *connector) permitsStated(id wire.PeerID, observed, stated netip.AddrPort) bool {
-	return stated.IsValid() && cn.host.introducers.permitStated(cn.host.ownIPv6Subnets(), id, observed, stated)
+	return stated.IsValid() && cn.host.introducers.permitStated(cn.ownIPv6Subnets(), id, observed, stated)
 }
 
 func (set *introducers) permitStated(ownSubnets []netip.Prefix, id wire.PeerID, observed, stated netip.AddrPort) bool {
@@ -105,7 +105,8 @@ func (set *introducers) permitStated(ownSubnets []netip.Prefix, id wire.PeerID, 
 
 // ownIPv6Toward returns the public address from which this node would send to an IPv6 one, or zero if it has none.
 // A machine has several, and changes the one that it sends from every day.
-func (h *Host) ownIPv6Toward(to netip.Addr) netip.AddrPort {
+func (cn *connector) ownIPv6Toward(to netip.Addr) netip.AddrPort {
+	h := cn.host
 	own := h.sockets.Addr().Addr()
 	if own.IsUnspecified() && isPublic6(to) {
 		own = lan.SourceToward(to)

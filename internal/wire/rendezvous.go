@@ -97,6 +97,9 @@ type Call struct {
 	Addr  netip.AddrPort
 	// IPv6 is the address from which the caller says that it will punch over IPv6, if any. Nobody has checked it.
 	IPv6 netip.AddrPort
+	// BirthdayReach, unless it is zero, asks that the punch be a birthday punch. It is the reach that the
+	// called peer must have, which is cone if the caller's is symmetric, and the other way round.
+	BirthdayReach Reach
 }
 
 // Kind implements Message.
@@ -108,6 +111,9 @@ func (m *Call) fields(c *codec) {
 	bounded(c, &m.Way, WayPunch)
 	c.addrPort(&m.Addr)
 	c.addrPort(&m.IPv6)
+	if !c.ended() {
+		bounded(c, &m.BirthdayReach, ReachSymmetric)
+	}
 }
 
 // Reply answers a Call, which is a request for a connection, and a tracker forwards it in the same way. A peer that
@@ -120,6 +126,8 @@ type Reply struct {
 	Addr netip.AddrPort
 	// IPv6 is the address at which the replying peer says that it expects a punch over IPv6, if any. Nobody has checked it.
 	IPv6 netip.AddrPort
+	// Birthday means that the peer has begun the birthday punch that was asked for.
+	Birthday bool
 }
 
 // Kind implements Message.
@@ -131,6 +139,9 @@ func (m *Reply) fields(c *codec) {
 	c.bool(&m.Accepted)
 	c.addrPort(&m.Addr)
 	c.addrPort(&m.IPv6)
+	if !c.ended() {
+		c.bool(&m.Birthday)
+	}
 }
 
 // KeepAlive is the heartbeat of a peer that sends no reports. The tracker echoes it.

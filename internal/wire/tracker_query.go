@@ -59,6 +59,8 @@ func (m *Lookup) fields(c *codec) {
 type FindNeighbours struct {
 	Model manifest.ModelID
 	Count int
+	// BirthdayReach, unless it is zero, asks that one of the peers have this reach, which the sender can meet only by a birthday punch.
+	BirthdayReach Reach
 }
 
 // Kind implements Message.
@@ -67,6 +69,9 @@ func (*FindNeighbours) Kind() Kind { return KindFindNeighbours }
 func (m *FindNeighbours) fields(c *codec) {
 	c.model(&m.Model)
 	bounded(c, &m.Count, MaxNeighbours)
+	if !c.ended() {
+		bounded(c, &m.BirthdayReach, ReachSymmetric)
+	}
 }
 
 // Sources is a tracker's answer that names peers. It has one list for each slice of a Lookup, or a single list

@@ -19,6 +19,7 @@ import (
 func connect(cfg *node.Config, spec Spec, models func() []catalog.Model) (closeLink func() error, _ error) {
 	switch spec.Links {
 	case KernelLinks:
+		cfg.Hosting.NoBirthday = !spec.Birthday
 		return func() error { return nil }, nil
 	case VirtualLinks:
 		medium, err := virtual.OpenMedium(spec.LinksDir)

@@ -66,6 +66,7 @@ func Observed(pacer *link.Pacer) System {
 			DataDir: spec.DataDir, Invite: invite, Listen: spec.Listen, DiskBytes: spec.DiskBytes,
 			OperatorDir: spec.OperatorDir, NewSwarm: spec.NewSwarm, Log: log,
 		}
+		cfg.Hosting.NoBirthday = true
 		if pacer != nil {
 			cfg.Edge = pacer
 			cfg.Rates = pacer.Rates

@@ -34,6 +34,8 @@ type Spec struct {
 	NewSwarm bool
 	// BesideSeed tells a tracker that the seed runs on its machine.
 	BesideSeed bool
+	// Birthday means that the links let birthday punches through.
+	Birthday bool
 
 	// These fields are read by the lab's wrappers, and never by the product.
 	ID            int

@@ -28,6 +28,9 @@ type Plan struct {
 	// Nodes is indexed by ID: first the groups' own nodes, in the scenario's
 	// order, then those that churn would bring in before the limit.
 	Nodes []Node
+	// Birthday departs from the scenarios' rules. It lets a cone NAT and a symmetric one
+	// meet by a birthday punch, apart from the same share of pairs as between cones.
+	Birthday bool
 }
 
 // Node is one member of the swarm.

@@ -71,7 +71,7 @@ func (s *swarm) start(h *host) error {
 // specOf is all that a node's process is told. The product sees only its settings.
 func (s *swarm) specOf(h *host) member.Spec {
 	spec := member.Spec{
-		ID: h.ID, Role: h.Role, Misbehaviour: h.Misbehaviour, System: s.System, Links: s.Links,
+		ID: h.ID, Role: h.Role, Misbehaviour: h.Misbehaviour, System: s.System, Links: s.Links, Birthday: s.plan.Birthday,
 		LinksDir: s.linksDir, DataDir: h.dir, DiskBytes: h.DiskBytes,
 		Listen: s.fabric.Listen(h.ID).String(), NewSwarm: s.zeroTime.IsZero(), BesideSeed: h.Link.SeedsUplink,
 		Invite: s.operator.invite.String(), Debug: s.Debug,

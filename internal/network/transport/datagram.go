@@ -88,11 +88,14 @@ func (s *Sockets) acceptSessions(serve func(*Stream)) {
 	})
 }
 
-// takeDatagram reports whether a packet belongs to a session with a tracker, and if so deals with it.
+// takeDatagram reports whether a packet belongs to a session with a tracker or to a birthday punch, and if so deals with it.
 func (s *Sockets) takeDatagram(packet, control []byte, from netip.AddrPort) bool {
 	if server := s.datagramServer.Load(); server != nil {
 		// A tracker's sessions count their own bytes, once their peers have been admitted.
 		return server.Receive(packet, control, from)
+	}
+	if s.takeToken(packet, from) {
+		return true
 	}
 	if s.datagramClient.Expects(packet) {
 		s.meter.receivedUDP(len(packet), from.Addr())

@@ -39,10 +39,10 @@ func (c *QUICConn) sourceControl() []byte {
 	return datagram.SourceControl(addrPortOf(c.raw.LocalAddr()).Addr().AsSlice())
 }
 
-func (s *Sockets) sendProbe(to netip.AddrPort, control []byte, token probeToken, m governor.Probe) {
+func (c *QUICConn) sendProbe(to netip.AddrPort, control []byte, token probeToken, m governor.Probe) {
 	body := m.Encode()
 	// A probe that cannot be sent is treated as lost.
-	_, _, _ = s.socket.WriteMsgUDPAddrPort(slices.Concat([]byte{probeMark}, token[:], body[:]), control, to)
+	_, _, _ = c.socket.WriteMsgUDPAddrPort(slices.Concat([]byte{probeMark}, token[:], body[:]), control, to)
 }
 
 func isProbe(packet []byte) bool { return len(packet) == probePacketBytes && packet[0] == probeMark }

@@ -93,7 +93,8 @@ func (c *Client) holders(ctx context.Context, refs []manifest.Ref, keepers bool)
 // Neighbours returns up to n peers that this node can reach, and that have or
 // are fetching the slices of a model that chats use.
 func (c *Client) Neighbours(ctx context.Context, model manifest.ModelID, n int) ([]wire.Source, error) {
-	found, err := c.sources(ctx, about(model), &wire.FindNeighbours{Model: model, Count: min(n, wire.MaxNeighbours)}, 1)
+	query := &wire.FindNeighbours{Model: model, Count: min(n, wire.MaxNeighbours), BirthdayReach: c.host.BirthdayReach()}
+	found, err := c.sources(ctx, about(model), query, 1)
 	if err != nil {
 		remembered, err := c.fallBack(err)
 		return remembered[:min(n, len(remembered))], err

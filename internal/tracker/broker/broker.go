@@ -189,11 +189,11 @@ func (b *Broker) passCall(from *Member, call *wire.Call) {
 		addr = from.dialAddr()
 		b.mu.Unlock()
 	}
-	to.send(&wire.Call{Token: call.Token, Peer: from.id, Way: call.Way, Addr: addr, IPv6: call.IPv6})
+	to.send(&wire.Call{Token: call.Token, Peer: from.id, Way: call.Way, Addr: addr, IPv6: call.IPv6, BirthdayReach: call.BirthdayReach})
 }
 
 func (b *Broker) passReply(from *Member, r *wire.Reply) {
-	passed := &wire.Reply{Token: r.Token, Peer: from.id, Accepted: r.Accepted, Addr: from.from, IPv6: r.IPv6}
+	passed := &wire.Reply{Token: r.Token, Peer: from.id, Accepted: r.Accepted, Addr: from.from, IPv6: r.IPv6, Birthday: r.Birthday}
 	if r.Peer == b.host.ID() {
 		b.host.TakeReply(passed)
 	} else if to := b.find(r.Peer); to != nil {

@@ -15,6 +15,9 @@ type draw struct {
 	asker         *Peer
 	weight        func(*Peer) float64
 	reachableOnly bool
+	// birthday is the best of the peers that reachableOnly has left out, among those whose reach is birthdayReach.
+	birthday      candidate
+	birthdayReach wire.Reach
 }
 
 type candidate struct {
@@ -39,10 +42,17 @@ func (d *draw) enter(p *Peer, whole bool) {
 	}
 	p.drawn = d.pass
 	unreachable := !d.asker.families.Meets(p.families)
-	if unreachable && d.reachableOnly {
+	leftOut := unreachable && d.reachableOnly
+	if leftOut && (d.birthdayReach == 0 || p.families.IPv4 != d.birthdayReach) {
 		return
 	}
-	d.x.candidates = append(d.x.candidates, candidate{peer: p, whole: whole, unreachable: unreachable, time: d.x.rng.ExpFloat64() / d.weight(p)})
+	c := candidate{peer: p, whole: whole, unreachable: unreachable, time: d.x.rng.ExpFloat64() / d.weight(p)}
+	switch {
+	case !leftOut:
+		d.x.candidates = append(d.x.candidates, c)
+	case d.birthday.peer == nil || c.time < d.birthday.time:
+		d.birthday = c
+	}
 }
 
 // plentifulChatters is the number of chatters holding a slice above which a lookup considers only half

@@ -29,7 +29,7 @@ type fetcher struct {
 func (x *Index) Lookup(asker *Peer, ref manifest.Ref, now time.Time) []wire.Source {
 	sources := x.Sources(asker, ref, now)
 	if s := x.Slice(ref); s != nil {
-		x.addFetcher(s, asker, now)
+		s.addFetcher(asker, x.newPass(), now)
 	}
 	return sources
 }
@@ -102,10 +102,10 @@ func (x *Index) seedSources(asker *Peer, s *Slice) (seeds []wire.Source) {
 	return seeds
 }
 
-func (x *Index) addFetcher(s *Slice, p *Peer, now time.Time) {
+func (s *Slice) addFetcher(p *Peer, pass uint64, now time.Time) {
 	s.fetchers = slices.DeleteFunc(s.fetchers, func(f fetcher) bool { return f.peer == p || !f.current(now) })
 	if len(s.fetchers) == keptFetchers {
-		i := mostDispensable(s.fetchers, x.newPass())
+		i := mostDispensable(s.fetchers, pass)
 		s.fetchers = slices.Delete(s.fetchers, i, i+1)
 	}
 	s.fetchers = append(s.fetchers, fetcher{p, now, p.Holds(s)})

@@ -120,6 +120,21 @@ func TestNeighboursAreReachableAndMostlyHaveWhatChatsUse(t *testing.T) {
 	}
 }
 
+func TestOnePeerIsNamedForABirthdayPunch(t *testing.T) {
+	w := newWorld(12)
+	for range 10 {
+		w.add(wire.Donor, wire.ReachDialable, 0)
+		w.add(wire.Donor, wire.ReachCone, 0)
+		w.add(wire.Donor, wire.ReachSymmetric, 0)
+	}
+	asker := w.add(wire.Chatter, wire.ReachSymmetric)
+	got := w.FindNeighbours(asker, wire.FindNeighbours{Model: w.model.Name, Count: 8, BirthdayReach: wire.ReachCone}, w.now)
+	isBehindNAT := func(s wire.Source) bool { return s.Reach != wire.ReachDialable }
+	if len(got) != 8 || got[0].Reach != wire.ReachCone || slices.ContainsFunc(got[1:], isBehindNAT) {
+		t.Errorf("neighbours are %v", got)
+	}
+}
+
 func BenchmarkLookupOfAHotSlice(b *testing.B) {
 	w := newWorld(15_000)
 	for range 4000 {
