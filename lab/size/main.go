@@ -21,7 +21,7 @@ const maxMethods = 60
 func largeTypes() map[string]int {
 	return map[string]int{
 		"internal/model/metadata.Store":      64,
-		"internal/model/publish.Folder":      128,
+		"internal/model/publish.Folder":      81,
 		"internal/network.Host":              65,
 		"internal/node/chatter.Chatter":      66,
 		"internal/peer/donor.Donor":          132,
