@@ -71,6 +71,8 @@ type node struct {
 	leftMbit       float64
 	wholeMbit      float64
 	roundTripsS    float64
+	// rank orders the turns in the current step. The lowest is served first.
+	rank float64
 }
 
 func newSwarm(p *plan.Plan, needs [][]plan.Need) *swarm {
@@ -120,7 +122,10 @@ func (s *swarm) step(now float64) {
 	if s.latestFirst {
 		rank = (*node).dueS
 	}
-	slices.SortStableFunc(busy, func(a, b *node) int { return cmp.Compare(rank(a), rank(b)) })
+	for _, n := range busy {
+		n.rank = rank(n)
+	}
+	slices.SortFunc(busy, func(a, b *node) int { return cmp.Or(cmp.Compare(a.rank, b.rank), a.ID-b.ID) })
 	spare := supply
 	for i, n := range busy {
 		if min(most(n), supply) <= 0 && now > s.lastArrivalS() { // No node can serve the chatter, and none will join.

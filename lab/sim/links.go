@@ -21,8 +21,6 @@ type links struct {
 	// calibrated means that the links have the overheads, queues and losses of real ones.
 	calibrated bool
 	sharer     sharer
-	// relayed lists the claims of this step's connections that go through a tracker.
-	relayed []*claim
 }
 
 // claimLinks lists what the host's sockets ask of the links, in the step that ends at end.
@@ -56,7 +54,7 @@ func (h *host) claimLinks(end time.Duration) {
 
 // rampBytesPerS is the most that a socket's congestion window lets it send.
 func (s *socket) rampBytesPerS() float64 {
-	if !s.owner.w.links.calibrated {
+	if !s.w.links.calibrated {
 		return math.Inf(1)
 	}
 	return calibration.TopBytesPerS(s.warmBytes, 2*s.delay)
@@ -66,27 +64,15 @@ func (s *socket) rampBytesPerS() float64 {
 func (w *world) carry() {
 	l := &w.links
 	l.sharer.reset()
-	l.relayed = l.relayed[:0]
 	for _, h := range w.running {
 		for i := range h.claims {
-			c := &h.claims[i]
-			l.sharer.add(c)
-			if c.relay != nil {
-				l.relayed = append(l.relayed, c)
-				c.relay.busyCircuits++
-			}
+			l.sharer.add(&h.claims[i])
 		}
 	}
-	for _, c := range l.relayed {
-		c.topBytesPerS = lower(c.topBytesPerS, c.relay.up.bytesPerS/float64(c.relay.busyCircuits))
-		c.want = lower(c.want, c.topBytesPerS*step.Seconds())
-	}
-	for _, h := range w.trackers {
-		h.busyCircuits = 0
-	}
+	l.sharer.limitRelays()
 	used := l.sharer.share()
 	w.inParallel(len(used), minPortsPerCore, func(i int) {
-		p := used[i]
+		p := l.sharer.ports[used[i].id]
 		p.sharedAt = w.now
 		p.govern(w.now)
 		if p.sender != nil {
@@ -103,7 +89,7 @@ func (h *host) transmit() {
 	for i := range h.claims {
 		c := &h.claims[i]
 		bytesPerS := lower(c.level/step.Seconds(), c.topBytesPerS)
-		c.socket.send(c.got, bytesPerS, h.w.now)
+		c.socket.send(lower(c.want, c.level), bytesPerS, h.w.now)
 		c.socket.admit(bytesPerS * calibration.SendBuffer.Seconds())
 	}
 }

@@ -21,13 +21,13 @@ func newBench(links ...[2]float64) *bench {
 	for _, l := range links {
 		h := &host{Node: &plan.Node{}, w: b.world, delay: 10 * time.Millisecond}
 		h.lossRand = rand.New(rand.NewPCG(1, 1))
-		h.up.sender = h
-		h.up.setRate(l[0] * 1e6)
-		h.down.setRate(l[1] * 1e6)
+		h.up.nominalBytesPerS = l[0] * 1e6
+		h.down.nominalBytesPerS = l[1] * 1e6
 		h.process = &process{host: h}
 		b.hosts = append(b.hosts, h)
 		b.processes = append(b.processes, h.process)
 	}
+	b.links.sharer.install(b.hosts)
 	b.startClock()
 	return b
 }

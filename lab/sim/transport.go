@@ -22,7 +22,7 @@ func (transport) Expect(wire.PeerID, float64, float64) {}
 // idle, that is the share of it which a connection was last offered.
 func (s *socket) allowedBytesPerS() float64 {
 	allowed := lower(s.down.bytesPerS, s.rampBytesPerS())
-	if s.owner.w.now-s.down.sharedAt < step {
+	if s.w.now-s.down.sharedAt < step {
 		allowed = lower(allowed, max(s.down.level/step.Seconds(), minAllowedBytesPerS))
 	}
 	return allowed
