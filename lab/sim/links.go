@@ -88,6 +88,10 @@ func (w *world) carry() {
 func (h *host) transmit() {
 	for i := range h.claims {
 		c := &h.claims[i]
+		if c.want == 0 && c.yielded > 0 {
+			c.socket.free = h.w.now
+			continue
+		}
 		bytesPerS := lower(c.level/step.Seconds(), c.topBytesPerS)
 		c.socket.send(lower(c.want, c.level), bytesPerS, h.w.now)
 		c.socket.admit(bytesPerS * calibration.SendBuffer.Seconds())

@@ -82,6 +82,21 @@ func TestABatchThatOvertakesGetsAllThatItCanTake(t *testing.T) {
 	b.expect(t, map[string]int{"1": 1020, "2": 2020, "3": 2020}) // The first gets 8 MB/s, and the others 1 MB/s each meanwhile.
 }
 
+func TestWhatAnOvertakingBatchLeavesUnusedGoesToThoseBehind(t *testing.T) {
+	b := newBench([2]float64{10, 1}, [2]float64{1, 100}, [2]float64{1, 100})
+	for to := 1; to <= 2; to++ {
+		s := b.connect(0, to)
+		s.written = func() {}
+		s.far.receive = func(any) { b.arrived[strconv.Itoa(to)] = s.far.owner.now() }
+		s.writeBatch(&frame{}, 4e6)
+		if to == 1 {
+			s.place = -1
+			s.relay = b.hosts[2] // The relay carries 1 MB/s, which the sender's pacer does not know.
+		}
+	}
+	b.expect(t, map[string]int{"1": 4020, "2": 464})
+}
+
 func TestACutHoldsAConnectionStill(t *testing.T) {
 	b := newBench([2]float64{1, 1}, [2]float64{1, 1})
 	b.connect(0, 1).write("chunks", 1e6)

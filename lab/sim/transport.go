@@ -41,6 +41,7 @@ func (s *socket) turn() float64 {
 }
 
 // takeTurns cuts the host's claims to what the pacer would let through. Each has what earlier turns are expected to leave.
+// If those leave more, sharer.useLeftovers hands that out.
 func (h *host) takeTurns() {
 	slices.SortStableFunc(h.claims, func(a, b claim) int { return cmp.Compare(a.socket.turn(), b.socket.turn()) })
 	leftBytes := h.up.bytesPerS * step.Seconds()
@@ -55,17 +56,11 @@ func (h *host) takeTurns() {
 				mostBytes = equalShare(h.claims[i:], leftBytes)
 			}
 		}
-		if leftBytes < 1 {
-			for _, c := range h.claims[i:] {
-				c.socket.free = h.w.now + h.w.window
-			}
-			h.claims = h.claims[:i]
-			return
-		}
 		c := &h.claims[i]
 		if c.want > mostBytes {
-			c.want = mostBytes
-			c.topBytesPerS = lower(c.topBytesPerS, mostBytes/step.Seconds())
+			c.yielded = c.want - max(mostBytes, 0)
+			c.want = max(mostBytes, 0)
+			c.topBytesPerS = lower(c.topBytesPerS, c.want/step.Seconds())
 		}
 		takenBytes += c.takes()
 	}
