@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/wire"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 )
 
@@ -58,6 +60,17 @@ func TestAMessageWaitsOnlyForItsOwnConnection(t *testing.T) {
 	busy.write("behind", 50)
 	idle.write("beside", 50)
 	b.expect(t, map[string]int{"chunks": 520, "behind": 520, "beside": 20})
+}
+
+func TestAShortMessagePassesWeights(t *testing.T) {
+	b := newBench([2]float64{1, 1}, [2]float64{1, 10})
+	s := b.connect(0, 1)
+	s.far.receive = func(payload any) { b.arrived[fmt.Sprintf("%T", payload)] = s.far.owner.now() }
+	s.write(&frame{}, 500e3)
+	s.write(&wire.Ping{}, 50)
+	s.write(&wire.Have{}, 10e3)
+	s.write(&wire.Request{}, 50)
+	b.expect(t, map[string]int{"*wire.Ping": 20, "*sim.frame": 520, "*wire.Have": 530, "*wire.Request": 530})
 }
 
 func TestWhatOneConnectionCannotUseGoesToTheOthers(t *testing.T) {
