@@ -13,12 +13,10 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"net"
-	"net/http"
 	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,16 +28,17 @@ import (
 )
 
 // These tests hold real processes to the figures for QUIC in docs/contributing/threats.md, with no allowance for garbage. The processes collect
-// garbage very often, and log what is left each time.
+// garbage very often, and log what is left each time. They stop meanwhile, because a concurrent collection also counts all that is
+// allocated while it runs, which is megabytes on a busy machine.
 
-var collection = regexp.MustCompile(`(\d+)->\d+->(\d+) MB, \d+ MB goal, (\d+) MB stacks`)
+var collection = regexp.MustCompile(`->(\d+) MB, \d+ MB goal, (\d+) MB stacks`)
 
 // newWeighedSwarm returns a swarm and a volunteer's machine, on which heldBytes works.
 func newWeighedSwarm(t *testing.T) (*swarm, *machine) {
 	s := newReadySwarm(t)
 	volunteer := s.volunteer()
 	for _, m := range []*machine{s.operator, volunteer} {
-		m.env = append(m.env, "GOGC=10", "GODEBUG=gctrace=1")
+		m.env = append(m.env, "GOGC=10", "GODEBUG=gctrace=1,gcstoptheworld=1")
 	}
 	s.tracker.kill()
 	s.seed.kill()
@@ -48,16 +47,12 @@ func newWeighedSwarm(t *testing.T) (*swarm, *machine) {
 	return s, volunteer
 }
 
-// A weighing is what one collection says of the heap and stacks. Marked includes all that was allocated while it ran, garbage
-// too, which is megabytes on a busy machine. Live is the most that can have been live at its start.
-type weighing struct{ live, marked int }
-
-func (d *daemon) weighings() (all []weighing) {
+// weighings returns the bytes of live heap and stacks that each of the daemon's collections has found.
+func (d *daemon) weighings() (all []int) {
 	for _, match := range collection.FindAllStringSubmatch(d.stderr.String(), -1) {
-		heapAtStart, _ := strconv.Atoi(match[1])
-		marked, _ := strconv.Atoi(match[2])
-		stacks, _ := strconv.Atoi(match[3])
-		all = append(all, weighing{live: (min(heapAtStart, marked) + stacks) << 20, marked: (marked + stacks) << 20})
+		heap, _ := strconv.Atoi(match[1])
+		stacks, _ := strconv.Atoi(match[2])
+		all = append(all, (heap+stacks)<<20)
 	}
 	return all
 }
@@ -70,28 +65,7 @@ func (d *daemon) heldBytes(attack func()) (grown int) {
 	if len(before) == 0 || len(after) == len(before) {
 		d.t.Fatal("the process has logged no garbage collections")
 	}
-	most := 0
-	for _, w := range after[len(before):] {
-		most = max(most, w.live)
-	}
-	// What is allocated during a collection, and kept, shows in the next one, so the last needs another.
-	if last := after[len(after)-1]; last.marked > most {
-		d.collectAgain(len(after))
-		most = max(most, min(last.marked, d.weighings()[len(after)].marked))
-	}
-	return most - before[len(before)-1].live
-}
-
-// collectAgain has the daemon's page make garbage, until it has logged more collections than those given.
-func (d *daemon) collectAgain(collections int) {
-	for deadline := time.Now().Add(hang); len(d.weighings()) == collections; {
-		if time.Now().After(deadline) {
-			d.t.Fatal("the process has logged no further garbage collection")
-		}
-		response, err := http.Get(d.URL + "/?" + strings.Repeat("x", 16<<10))
-		check(d.t, err)
-		response.Body.Close()
-	}
+	return slices.Max(after[len(before):]) - before[len(before)-1]
 }
 
 func (d *daemon) udpAddr() *net.UDPAddr { return &net.UDPAddr{IP: net.ParseIP(d.on.ip), Port: d.Port} }
