@@ -87,6 +87,11 @@ type Conn interface {
 	OverUDP() bool
 	// Unread returns about how many bytes have arrived and have not been read, or zero if that is unknown.
 	Unread() int64
+
+	// Interject sends a short message ahead of the rest of a write that is in progress. It does not block, and reports false if it cannot.
+	Interject(wire.Message) bool
+	// OnInterjection has Read pass on the messages that the peer has interjected. It must be called before the first Read.
+	OnInterjection(func(wire.Message) error)
 }
 
 // conn implements Conn over a transport stream. It counts against the Host's limit on connections until it is closed.

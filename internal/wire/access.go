@@ -7,7 +7,7 @@ import "net/netip"
 // end's numbers in the handshake.
 //
 // Version 14 is what 56a64e4b speaks.
-// Version 15 adds what testdata/frames-15.txt has beyond frames-14.txt.
+// Version 15 adds what testdata/frames-15.txt has beyond frames-14.txt, and messages that are interjected among weights.
 const (
 	Version = 15
 	// OldestVersion is the oldest protocol version that this one can talk to.

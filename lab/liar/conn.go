@@ -54,6 +54,16 @@ func (c *conn) Read(p []byte) (int, error) {
 	return c.unread.Read(p)
 }
 
+// Interject declines, so that all that the node says goes through Write.
+func (*conn) Interject(wire.Message) bool { return false }
+
+func (c *conn) OnInterjection(handle func(wire.Message) error) {
+	c.Conn.OnInterjection(func(m wire.Message) error {
+		c.hear(m)
+		return handle(m)
+	})
+}
+
 // hear sends the misbehaviour's answers from another goroutine, so that a slow uplink
 // does not hold up the node's reading.
 func (c *conn) hear(m wire.Message) {

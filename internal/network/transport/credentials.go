@@ -39,6 +39,8 @@ type Ticket [ed25519.PublicKeySize]byte
 type credentials struct {
 	id     wire.PeerID
 	ticket Ticket
+	// version is that of the protocol which it speaks.
+	version int
 }
 
 // VersionError reports a peer whose protocol is too old for this node, or too new.
@@ -90,6 +92,7 @@ func certified(chain []*x509.Certificate) (credentials, error) {
 	if speaks < wire.OldestVersion || oldest > wire.Version {
 		return c, &VersionError{speaks, oldest}
 	}
+	c.version = speaks
 
 	if pass := value[versionsBytes:]; len(pass) >= passBytes {
 		c.ticket = Ticket(pass)

@@ -23,6 +23,8 @@ const (
 	// maxLanes is how many lanes a connection can have. The system's buffers limit each, so a long path needs several.
 	maxLanes = 16
 
+	// markInterjection is followed by two bytes of length, and that many of messages (interject.go).
+	markInterjection = 0
 	// markMove+n says that this direction goes on over the first n lanes, beginning with the first, or over QUIC if n is zero.
 	markMove = markReady - maxLanes - 1
 	// markReady+n says that its sender has the first n lanes, and so can follow a move to them.
@@ -61,12 +63,15 @@ type lanedConn struct {
 	laneReadBytes atomic.Int64
 
 	// head and headLen hold a partly read frame header, because a read may time out anywhere and be resumed.
-	// Only the reader uses them, and the next three fields.
+	// Only the reader uses them, and the other fields before writing.
 	head    [frameHeaderBytes]byte
 	headLen int
 	// frameBytes is the length of the current frame, and left is how much of it has yet to be read.
 	frameBytes, left int
 	in               striper
+	// arriving holds a partly read interjection, and interjected takes each of its messages.
+	arriving    []byte
+	interjected func(wire.Message) error
 
 	// writing is locked while a frame is written, and guards the next three fields.
 	writing   sync.Mutex
@@ -75,8 +80,9 @@ type lanedConn struct {
 	// writeErr is the error of the first write that failed, which may have left half a frame.
 	writeErr error
 
-	// mu guards the deadlines, which are kept for lanes that come later.
+	// mu guards the deadlines, which are kept for lanes that come later, and the interjections that have yet to be written.
 	mu                          sync.Mutex
+	interjections               []byte
 	readDeadline, writeDeadline time.Time
 }
 
@@ -136,8 +142,12 @@ func (c *lanedConn) readHeader() error {
 	if err != nil {
 		return err
 	}
+	header := int32(binary.BigEndian.Uint16(c.head[:]))
+	if header == markInterjection {
+		return c.readInterjection()
+	}
 	c.headLen = 0
-	switch header := int32(binary.BigEndian.Uint16(c.head[:])); {
+	switch {
 	case header >= markReady:
 		c.peerAttached.Store(max(c.peerAttached.Load(), header-markReady))
 	case header > markMove+c.attached.Load():
@@ -182,6 +192,7 @@ func (c *lanedConn) writeMarks() {
 		c.writeFrame(markMove+lanes, nil)
 		c.out = striper{lanes: lanes}
 	}
+	c.writeInterjections()
 }
 
 func (c *lanedConn) writeFrame(header int, body []byte) {

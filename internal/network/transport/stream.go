@@ -24,9 +24,11 @@ type Stream struct {
 	net.Conn
 	remote wire.PeerID
 	ticket Ticket
-	quic   *QUICConn
-	tcp    TCPConn
-	relay  wire.PeerID
+	// version is that of the protocol which the peer speaks. It is known only over QUIC.
+	version int
+	quic    *QUICConn
+	tcp     TCPConn
+	relay   wire.PeerID
 	// admit has the stream's bytes counted as the node's. It is nil if they are counted in another way.
 	admit func()
 	// meter counts the bytes of a stream over TCP or QUIC, and is nil for any other.

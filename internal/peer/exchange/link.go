@@ -45,6 +45,8 @@ type link struct {
 	batches []batch
 	// writing means that a goroutine is writing to the connection.
 	writing bool
+	// inBatch means that it is writing chunks, and has written all the control messages that it has taken.
+	inBatch bool
 }
 
 // join offers the scheduler a new connection.
