@@ -92,12 +92,9 @@ func (g *packetGate) admitsNewcomer(id quic.ConnectionID, mayBegin bool) bool {
 // destinationOf returns the connection id that a packet is for, and whether its header is a long one (RFC 8999, section 5).
 func destinationOf(packet []byte) (id quic.ConnectionID, long, ok bool) {
 	const lengthOffset = 5
-	if len(packet) <= lengthOffset {
-		return id, false, false
-	}
 	start := 1
 	length := connIDBytes
-	if long = packet[0]&0x80 != 0; long {
+	if long = len(packet) > lengthOffset && packet[0]&0x80 != 0; long {
 		start = lengthOffset + 1
 		length = int(packet[lengthOffset])
 	}
