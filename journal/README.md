@@ -77,6 +77,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [steady-queues](steady-queues.md): A link of known capacity is steered by that capacity.
 - [thin-uplinks](thin-uplinks.md): A thin uplink spends little on overhead.
 - [punching-symmetric-nat](punching-symmetric-nat.md): Punching between a cone NAT and a symmetric one.
+- [interjections](interjections.md): A request does not wait for the node's own upload.
 
 ## Trackers
 
