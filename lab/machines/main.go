@@ -2,11 +2,38 @@
 
 // Machines lays a scenario out for separate machines, one for each node, so that the lab's figures can be set beside real ones.
 //
-//	machines kit SCENARIO SEED FOLDER HOST...   write a folder for each node; name a host for each, in order
-//	machines model SCENARIO SEED FILE           write the scenario's model, on the seed's machine
+// Give each machine a core for every 50 Mbit/s of its link. The delays are those between the machines. Put kestrel, checker,
+// machines and machine.sh on each one's PATH, and give machine number N the folder kits/N. Number 0 is the seed, and 1 and 2 the
+// trackers. The scenario sixty-machines takes 18 minutes. Try nine-machines first, which takes 9.
 //
-// Each machine then runs machine.sh on its folder, and test/checker judges their records.
-// docs/contributing/lab.md has the steps.
+//	go build -o bin/ ./cmd/... ./test/checker ./lab/machines && cp lab/machines/machine.sh bin/
+//	machines kit scenarios/sixty-machines.yaml 11 kits HOST0 ... HOST63    # once, anywhere
+//	machines model scenarios/sixty-machines.yaml 11 /data/model.gguf       # on the seed's machine, and where you will judge
+//	machine.sh set-up kits/N /data/scratch records eth0 /data/model.gguf   # on each, as root
+//	machine.sh play kits/N /data/scratch records TIME --set-clock          # on each; TIME is a minute or more away, in Unix seconds
+//
+// Then gather the records, and judge them beside the lab's run of the same swarm.
+//
+//	kestrel-lab run scenarios/sixty-machines.yaml --seed 11 --links virtual --no-profile --out out/lab
+//	checker judge --file /data/model.gguf --lab out/lab/turns.jsonl records/*.jsonl
+//
+// The judge checks every reply, and looks for every finished slice after each power cut. Every machine must have played to the end,
+// every turn must have been answered, and the living donors must end with three copies of every slice.
+//
+// Each machine causes its own faults:
+//
+//   - A power cut hits the victims of each kill, and everybody at limit_s. The machine falls silent, and its file system loses all
+//     that was not synced. A chatter that is to go for good finishes its turns first.
+//   - The victims of a cut do not hear the other machines. In every second cut, they are not heard instead.
+//   - The disk of every fourth node, but only of every twelfth chatter, is full for 30 s.
+//   - The clock of every third node is 1 to 30 hours off, either from the start or after a jump.
+//
+// A turn that a power cut or a full disk ends is asked again, and is left out of the excess. The lab has the same victims, but its
+// partitions are two-way, and it has no full disks or wrong clocks.
+//
+// With only one machine, this does all of that in network namespaces, apart from the wrong clocks:
+//
+//	sudo lab/machines/namespaces.sh scenarios/nine-machines.yaml 11 9 out/nine
 package main
 
 import (
