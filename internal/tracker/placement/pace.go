@@ -15,7 +15,7 @@ func (p Policy) slots(pace int) [lanes]int {
 	const extras = 2
 	const unpaced = 8
 	const limit = 128
-	slots := [lanes]int{repairLane: repairs, extraLane: extras, newLane: repairs, originLane: extras, webLane: extras}
+	slots := [lanes]int{repairLane: repairs, extraLane: extras, newLane: repairs, originLane: extras, webLane: extras, webRepairLane: repairs}
 	for lane, few := range slots {
 		if p.Unpaced {
 			few = unpaced

@@ -415,8 +415,9 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	if taker == nil && !full {
 		r.backlog = r.backlog || task.Class == wire.ClassRepair
 		// The only free disk space may be on a few new donors that are busy, so free some on the other donors
-		// instead of waiting.
-		if r.lostCopy(s) && !r.rescuing && r.makeRoom(s, task.Class, level) {
+		// instead of waiting. But they may only be waiting for a web server.
+		otherDonorWouldHelp := r.lostCopy(s) && !r.rescuing && !task.FromWeb
+		if otherDonorWouldHelp && r.makeRoom(s, task.Class, level) {
 			return deferred
 		}
 		return missed

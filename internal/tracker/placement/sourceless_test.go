@@ -75,3 +75,30 @@ func TestASeedIsNamedAsASourceOfARetiredVersion(t *testing.T) {
 		t.Errorf("the sources are %+v", sources)
 	}
 }
+
+func TestSlicesOfADeadWebServerHoldUpNoOtherRepair(t *testing.T) {
+	w := newWorld(t, 1)
+	onWeb, lasting := w.publishOnWeb(40), w.publish(1)
+	holders := w.donors(3, onWeb.Slices, wire.ReachDialable)
+	others := w.donors(3, lasting.Slices, wire.ReachDialable)
+	for i := range wire.Floor {
+		w.tell(holders[i], wire.News{Model: onWeb.Name, Held: onWeb.All()})
+		w.tell(others[i], wire.News{Model: lasting.Name, Held: lasting.All()})
+	}
+	w.settle()
+
+	for _, p := range holders {
+		w.Leave(p)
+	}
+	roomy := w.donors(1, 100, wire.ReachDialable)[0]
+	if n := len(w.plan()); n == 0 || n >= onWeb.Slices {
+		t.Fatalf("%d orders do not show that the donor's slots are full", n)
+	}
+	w.Leave(others[0])
+	w.pass(time.Second)
+
+	orders := w.plan()
+	if len(orders) != 1 || orders[0].Donor != roomy || orders[0].Slice.Ref().Model != lasting.Name {
+		t.Errorf("there are %d orders, and there should be one for the slice that can be repaired", len(orders))
+	}
+}

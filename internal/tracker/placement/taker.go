@@ -18,7 +18,7 @@ const (
 
 // lanes is the number of separate limits on a donor's tasks. Repairs have their
 // own, so that they never queue behind extra copies, nor behind a new model's, which may come from a slow source.
-const lanes = 5
+const lanes = 6
 
 const (
 	repairLane = iota
@@ -29,6 +29,8 @@ const (
 	originLane
 	// webLane is for the first copies that come from a web server, which a slow seed would otherwise keep waiting.
 	webLane
+	// webRepairLane is for the repairs that need a web server. That may be down, which its donors take a minute to find out.
+	webRepairLane
 )
 
 func lane(class wire.Class) int {
@@ -40,10 +42,13 @@ func lane(class wire.Class) int {
 
 // copyLane returns the lane for fetching a copy of s, from an origin or from volunteers.
 func (r *round) copyLane(s *index.Slice, class wire.Class, fromOrigin bool) int {
+	fromWeb := fromOrigin && s.OnWeb()
 	switch {
 	case class == wire.ClassRepair && r.pool.PeakCopies(s) < r.floor:
 		return newLane
-	case class == wire.ClassExtra && fromOrigin && s.OnWeb() && !r.x.OnSeed(s):
+	case class == wire.ClassRepair && fromWeb:
+		return webRepairLane
+	case class == wire.ClassExtra && fromWeb:
 		return webLane
 	case class == wire.ClassExtra && fromOrigin:
 		return originLane
