@@ -74,3 +74,19 @@ With all four changed together, a shortened storm with 20 retired versions took 
 
 That was not enough. Seed 270334 then missed the bound at e0ac4938, with a dozen slices short beside 270 surplus copies. By the record of deletions, failed evictions had sent the repairs to retired room that was probably all last copies.
 A donor whose repairs have waited 2 s for room is now given evictions too, and stops waiting for an anchor when the room comes. With the evictions, two shortened storms took 17 s each. The whole storm has not been run since.
+
+## On slow uplinks
+
+These are single runs of the real programs on slow uplinks, which `max-upload` stood in for. One donor of eight was killed, with the seed away, and six chatters kept the busy uplinks full.
+B is taken as an even split of each slice between its two holders.
+
+| uplinks | slices | B | T by the formula | measured |
+|---|---|---|---|---|
+| 2 Mbit/s, idle | 26 of 1 MB | 9 MB | 46 s | 41 s |
+| 1 Mbit/s, idle | 2 of 6 MB | 6 MB | 58 s | 60 s |
+| 2 Mbit/s, busy | 24 of 1 MB | 8.5 MB | 146 s | 146 s |
+| 2 Mbit/s, busy | 26 of 1 MB | 9.5 MB | 162 s | 167 s |
+| 2 Mbit/s, busy | 3 of 6 MB | 9 MB | 154 s | 146 s |
+
+Three later runs, in which one donor of three died and B was 8.5 MB at 2 Mbit/s, took 46 s when idle, against 44 s, and 145 and 147 s when busy, against 146 s.
+So the formula has no slack on such links: a run can take up to 5% longer than it gives for an even split.
