@@ -65,6 +65,13 @@ Every reference now comes from a node with the whole file and, where a command c
 
 ## What shows that nothing was lost
 
-RESULTS
+The judges' lists of forgeries are those from before the merge, and each was planted in a record of the new driver, made on 20d33b70.
+
+| judge | on its own plan | on the other |
+|---|---|---|
+| `checker.py --doctor` | 38 of 38 caught, over two records, since neither had an event for all | 5 of 5 |
+| `check.py --forge` | 21 of 21 | 8 of 8 |
+
+Neither judge gained an excuse. [The outside check](outside-check-8.md) has the runs and their alarms. The drivers went from 2,000 lines to 1,740, and each record's replies are now read by two parsers.
 
 Fifteen of the scripts' 22 `kit.py` files were copies, links or subsets of another, and are now six modules in `test/outside/kits`. The seven that remain differ.

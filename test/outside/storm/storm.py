@@ -172,7 +172,9 @@ class Storm(Faults):
         """Looks for a staged version in the API's lists, and asks for it by its full name."""
         for version in list(self.staged.values()):
             began, lists = time.time(), [n.get(path, 20) for path in ("/v1/models", "/api/tags")]
-            got = kit.chat(n, version, [user(rng.choice(self.prompts))], api=rng.choice(["openai", "responses", "anthropic", "ollama"]), limit=20)
+            got = kit.chat(n, version, messages := [user(rng.choice(self.prompts))], api=rng.choice(["openai", "responses", "anthropic", "ollama"]), limit=20)
+            if got["text"] or got["broke"]:  # It may have been released meanwhile, and the node's log then has the reply's logits.
+                self.wanted.add(checker.key(version, messages, 8))
             self.note("asked for staged", node=n.name, began=began, version=version, lists=lists, status=got["status"], text=got["text"], error=got["error"])
 
     # The operator

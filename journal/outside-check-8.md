@@ -1,0 +1,1 @@
+# The promises, checked from outside after 20d33b70
