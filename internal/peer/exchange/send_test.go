@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -37,4 +38,44 @@ func TestChunksAreFramedWhereTheyWereRead(t *testing.T) {
 			t.Errorf("%s: in place is %t", name, inPlace)
 		}
 	}
+}
+
+// An interjectingConn takes interjections while it is open to them.
+type interjectingConn struct {
+	network.Conn
+	open        bool
+	interjected int
+}
+
+func (c *interjectingConn) Interject(wire.Message) bool {
+	if c.open {
+		c.interjected++
+	}
+	return c.open
+}
+
+func TestAMessageOvertakesABatchButNoOtherMessage(t *testing.T) {
+	conn := &interjectingConn{open: true}
+	l := &link{writing: true, conn: conn}
+	send := func(when string, wantOvertakes bool) {
+		t.Helper()
+		before := conn.interjected
+		queued := l.control.count
+		l.send(new(wire.Ping))
+		overtook := conn.interjected > before
+		if waits := l.control.count > queued; overtook != wantOvertakes || waits == wantOvertakes {
+			t.Errorf("%s: it overtook: %t; it waits: %t", when, overtook, waits)
+		}
+	}
+	l.upload(batch{})
+	send("before the batch has begun", false)
+	l.next(true)
+	send("while a message is being written", false)
+	l.next(true)
+	l.next(true)
+	send("while the batch is being written", true)
+	conn.open = false
+	send("when the connection declines", false)
+	conn.open = true
+	send("behind the one that was declined", false)
 }
