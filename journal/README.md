@@ -233,6 +233,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [real-peers-at-the-target](real-peers-at-the-target.md): Real peers at the target's size.
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes.
 - [drafts-in-the-lab](drafts-in-the-lab.md): Drafts in the simulation.
+- [the-whole-target](the-whole-target.md): The whole target, simulated.
 
 ## Testing
 

@@ -25,7 +25,7 @@ func largeTypes() map[string]int {
 		"internal/network.Host":              65,
 		"internal/node/chatter.Chatter":      66,
 		"internal/peer/donor.Donor":          132,
-		"internal/peer/exchange.Exchange":    69,
+		"internal/peer/exchange.Exchange":    67,
 		"internal/peer/schedule.downloader":  67,
 		"internal/peer/trackerclient.Client": 97,
 		"internal/tracker.Tracker":           73,
