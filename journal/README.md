@@ -56,6 +56,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [the-gap-in-flat-machines](the-gap-in-flat-machines.md): Where `flat-machines` loses its time.
 - [the-receivers-rules](the-receivers-rules.md): Which of the receiver's rules still pay.
 - [first-copies](first-copies.md): The order of a seed's first copies.
+- [unneeded-dense-bytes](unneeded-dense-bytes.md): Dense bytes that a turn does not need.
 
 ## The network
 
@@ -248,6 +249,9 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [outside-check-5](outside-check-5.md): The promises, checked from outside after the redesigns, with the runs that failed.
 - [outside-check-6](outside-check-6.md): The promises, checked from outside after 56a64e4b.
 - [outside-check-7](outside-check-7.md): The promises, checked from outside after e4034fa7.
+- [from-a-link-to-a-reply](from-a-link-to-a-reply.md): From a link to a reply, by the manual alone.
+- [outside-check-8](outside-check-8.md): The promises, checked from outside after 20d33b70.
+- [storm-drivers](storm-drivers.md): How many drivers the storms need.
 
 ## The code and its releases
 
