@@ -90,7 +90,7 @@ func runDonate(ctx context.Context, env *environment) (err error) {
 		return err
 	}
 	defer closeInto(&err, p)
-	donor, err := startDonor(ctx, p)
+	donor, err := p.StartDonor(ctx)
 	if err != nil {
 		return err
 	}

@@ -225,7 +225,7 @@ func handOver(ctx context.Context, env *environment, invite catalog.Invite, term
 	if paused := p.Traffic().Paused; paused != "" {
 		return nil, errPausedDonor(paused)
 	}
-	leaver, err = startDonor(ctx, p)
+	leaver, err = p.StartDonor(ctx)
 	if err != nil {
 		return nil, err
 	}

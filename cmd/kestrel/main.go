@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/autostart"
 	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
+	_ "github.com/kestrel-commons/kestrel/internal/cli/smallstacks" // It acts as the program starts.
 )
 
 // These are the exit statuses that shells report for a process that Ctrl-C, or a closed pipe, has killed.

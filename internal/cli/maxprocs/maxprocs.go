@@ -13,12 +13,13 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"time"
 )
 
-// Adapt changes the number of processors as the load does, until ctx ends.
+// Adapt changes the number of processors as the load does, until ctx ends. It uses no more than ceiling, once that is positive.
 // It returns at once if the user has set GOMAXPROCS, or the system cannot tell the load.
-func Adapt(ctx context.Context) {
+func Adapt(ctx context.Context, ceiling *atomic.Int32) {
 	used, ok := cpuTime()
 	if !ok || os.Getenv("GOMAXPROCS") != "" {
 		return
@@ -49,6 +50,9 @@ func Adapt(ctx context.Context) {
 			runtime.GOMAXPROCS(1)
 		case wasSingle && !p.single:
 			runtime.SetDefaultGOMAXPROCS()
+		}
+		if limit := int(ceiling.Load()); limit > 0 && runtime.GOMAXPROCS(0) > limit {
+			runtime.GOMAXPROCS(limit)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -60,6 +61,8 @@ type Process struct {
 	stop     context.CancelCauseFunc
 	// until is when the process ends by itself, or is zero.
 	until time.Time
+	// maxProcessors is zero unless the donor is a large one.
+	maxProcessors atomic.Int32
 
 	// mu guards donor, chatter, cfg.Invite, and the values behind cfg.Flags and cfg.Limits.
 	mu sync.Mutex
@@ -83,9 +86,10 @@ func Open(ctx context.Context, cfg Config) (*Process, context.Context, error) {
 	}
 	enforcer := limits.Open(cfg.Dir.TrafficFile(), *cfg.Limits, cfg.Log, cfg.Dir.OtherTrafficFiles(cfg.Dir.TrafficFile())...)
 	ctx, stop := context.WithCancelCause(ctx)
-	go maxprocs.Adapt(ctx)
-	until, _ := ctx.Deadline()
-	return &Process{cfg: cfg, enforcer: enforcer, lock: lock, stop: stop, until: until}, ctx, nil
+	p := &Process{cfg: cfg, enforcer: enforcer, lock: lock, stop: stop}
+	p.until, _ = ctx.Deadline()
+	go maxprocs.Adapt(ctx, &p.maxProcessors)
+	return p, ctx, nil
 }
 
 // Close unlocks the data folder. The caller must have closed the nodes first.
@@ -106,7 +110,7 @@ func (p *Process) StartDonor(ctx context.Context) (*node.Donor, error) {
 	cfg.SiblingDir = p.cfg.Dir.Node(wire.Chatter)
 	p.mu.Unlock()
 
-	donor, err := p.enforcer.StartDonor(ctx, cfg)
+	donor, err := p.startThriftily(ctx, cfg)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.donor = donor

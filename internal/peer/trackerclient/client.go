@@ -118,7 +118,7 @@ type Client struct {
 	isUsed   refSet
 	standing wire.Standing
 	// unchecked holds the slices that have been given to Unchecked, and not yet to Checked.
-	unchecked map[manifest.Hash]bool
+	unchecked map[shortHash]bool
 	voucher   wire.Voucher
 	space     func() store.Space
 	witness   Witness

@@ -10,9 +10,9 @@ import (
 func (c *Client) Unchecked(hashes ...manifest.Hash) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.unchecked = make(map[manifest.Hash]bool, len(hashes))
+	c.unchecked = make(map[shortHash]bool, len(hashes))
 	for _, hash := range hashes {
-		c.unchecked[hash] = true
+		c.unchecked[shortHash(hash[:])] = true
 	}
 }
 
@@ -22,7 +22,7 @@ func (c *Client) Checked(hashes ...manifest.Hash) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, hash := range hashes {
-		delete(c.unchecked, hash)
+		delete(c.unchecked, shortHash(hash[:]))
 	}
 	if len(c.unchecked) == 0 {
 		c.unchecked = nil // A map keeps its memory when it is emptied.
@@ -37,7 +37,7 @@ func (c *Client) Checked(hashes ...manifest.Hash) {
 func (c *Client) AwaitsCheck(hash manifest.Hash) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.unchecked[hash]
+	return c.unchecked[shortHash(hash[:])]
 }
 
 func (c *Client) refsOf(hashes []manifest.Hash) (refs []manifest.Ref) {
@@ -61,5 +61,8 @@ func (c *Client) stillCheckingLocked() bool {
 func (c *Client) isUnchecked(hash manifest.Hash) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.standing == wire.Checking || (c.standing == wire.Keeping && c.unchecked[hash])
+	return c.standing == wire.Checking || (c.standing == wire.Keeping && c.unchecked[shortHash(hash[:])])
 }
+
+// A shortHash is the start of a hash. Those of a large donor take half as much memory as the whole ones.
+type shortHash [15]byte
