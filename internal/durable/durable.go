@@ -17,6 +17,13 @@ const TempSuffix = ".tmp"
 // when the disk is mounted again.
 type FileID struct{ Device, Inode uint64 }
 
+// SameFile reports whether two paths lead to one file or folder.
+func SameFile(a, b string) bool {
+	first, firstErr := os.Stat(a)
+	second, secondErr := os.Stat(b)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
 // WriteFile replaces the file at path. When it returns nil, the new contents
 // are on disk under that name.
 func WriteFile(path string, data []byte, perm fs.FileMode) error {

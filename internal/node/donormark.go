@@ -119,7 +119,7 @@ func CheckOwnSlices(dir string) error {
 
 // seesOtherDonor reports whether the folder other has another donor, whose slices are in the same place as those of dir.
 func seesOtherDonor(dir, other string) bool {
-	if !filepath.IsAbs(other) || !sameFolder(filepath.Join(other, SlicesDir), filepath.Join(dir, SlicesDir)) {
+	if !filepath.IsAbs(other) || !durable.SameFile(filepath.Join(other, SlicesDir), filepath.Join(dir, SlicesDir)) {
 		return false
 	}
 	// A folder with no key has no donor in it, and one with our key is our own or a copy of it.
@@ -140,13 +140,7 @@ func claimedByOther(dir, marked string) bool {
 	}
 	// An earlier version left only the path.
 	hasOurKey := ownClaim(dir) != "" && ownClaim(marked) == ownClaim(dir)
-	return filepath.IsAbs(marked) && !sameFolder(marked, dir) && !hasOurKey
-}
-
-func sameFolder(a, b string) bool {
-	first, firstErr := os.Stat(a)
-	second, secondErr := os.Stat(b)
-	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+	return filepath.IsAbs(marked) && !durable.SameFile(marked, dir) && !hasOurKey
 }
 
 // An ownerCheck repeats CheckOwnSlices whenever a drive or a link has put another folder in the place of a donor's slices.

@@ -19,7 +19,8 @@ func noteOwnDrive(dir string) {
 	note := filepath.Join(dir, ownDriveFile)
 	slices := filepath.Join(dir, SlicesDir)
 	mount := mountPointOf(slices) // This comes first, so that a drive which goes meanwhile fails the check.
-	if !store.DifferentDisks(dir, slices) || CheckDrive(dir) != nil {
+	own := durable.IDOf(slices)   // It is zero if the drive has gone.
+	if own == (durable.FileID{}) || own.Device == durable.IDOf(dir).Device || CheckDrive(dir) != nil {
 		return
 	}
 	if noted, err := os.ReadFile(note); err != nil || string(noted) != mount {

@@ -22,7 +22,7 @@ import (
 type Seed struct {
 	*Peer
 	operator *publish.Folder
-	files    *store.SeedReader
+	files    *store.Origin
 	// lacksRecords is true while a listed model cannot be served because its records are damaged or missing.
 	lacksRecords atomic.Bool
 	webWatch     *webseed.Watch
@@ -52,7 +52,7 @@ func StartSeed(ctx context.Context, cfg Config) (*Seed, error) {
 			}
 		}
 		n.metadata.SetDiskPatience(holderDiskPatience)
-		files := store.NewSeedReader(store.NewOrigin())
+		files := store.NewOrigin()
 		files.Swarm = cfg.Invite.Root
 		n.own(files)
 		s := &Seed{Peer: startPeer(n, files, nil), operator: operator, files: files, ownersPause: cfg.Paused}
@@ -105,7 +105,7 @@ func (s *Seed) Go(task func(context.Context)) { s.tasks.Go(func() { task(s.ctx) 
 func (s *Seed) SetLimits(l Limits) { setRate(s.up, l.UpBytesPerS) }
 
 // Origin returns the slices that the seed serves.
-func (s *Seed) Origin() *store.Origin { return s.files.Origin }
+func (s *Seed) Origin() *store.Origin { return s.files }
 
 // watchOperator logs an error whenever the swarm has a newer catalogue than the operator's folder, as after restoring
 // an old backup.

@@ -45,7 +45,9 @@ func (c *Checker) CheckOnly(ctx context.Context, hashes []manifest.Hash) error {
 		}
 	}
 	if first == nil {
-		found := slices.DeleteFunc(slices.Clone(hashes), func(h manifest.Hash) bool { return c.wrote(h) })
+		found := slices.DeleteFunc(slices.Clone(hashes), func(h manifest.Hash) bool {
+			return s.entryIf(h, func(e *entry) bool { return e.written }) != nil
+		})
 		first = s.found.syncStored(ctx, found...)
 	}
 	return cmp.Or(s.watchers.awaitDelivery(ctx), first)
@@ -89,13 +91,14 @@ func (c *Checker) Scrub(ctx context.Context, period time.Duration) {
 // Verify reads a whole slice, and drops it if it is damaged. It opens a finished file again,
 // because a file that is already open would hide that it has been replaced or deleted, or that the
 // hashes in it are damaged.
-func (s *Store) Verify(hash manifest.Hash) error {
-	s.mu.Lock()
-	e, err := s.index.find(hash)
-	renamed := err == nil && e.renamed
-	s.mu.Unlock()
+func (s *Store) Verify(hash manifest.Hash) error { return s.VerifyAgain(hash, nil) }
+
+// VerifyAgain is like Verify, for a slice that is verified time and again, as those of a loaded model are.
+func (s *Store) VerifyAgain(hash manifest.Hash, seals *manifest.Seals) error {
+	renamed := false
+	e, err := s.findIf(hash, func(e *entry) bool { renamed = e.renamed; return true })
 	if err != nil {
-		return sliceError(hash, err)
+		return err
 	}
 	if !renamed {
 		if err := s.CheckName(hash); err != nil {
@@ -104,10 +107,14 @@ func (s *Store) Verify(hash manifest.Hash) error {
 		return s.use(e.slice, allChunks(e.slice), func(h *handle) error { return verify(h.file, h.hashes) })
 	}
 	f, err := e.open(s.disk, fileName(e.slice, true), os.O_RDONLY)
-	if err == nil {
-		err = verifyFile(f, e.slice)
-		f.Close()
+	if err != nil {
+		return s.handleError(e, err)
 	}
+	hashes, err := readHashes(f, e.slice)
+	if err == nil {
+		err = verify(f, hashes.With(seals))
+	}
+	f.Close()
 	return s.handleError(e, err)
 }
 
@@ -142,24 +149,9 @@ func (c *Checker) WatchFiles(ctx context.Context, period time.Duration) {
 }
 
 // lastWatched returns a slice's entry, if it has one, and the time that its file is known to have had when it was sound.
-func (c *Checker) lastWatched(hash manifest.Hash) (_ *entry, unixNs int64) {
-	s := c.store
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	e := s.index.entries[hash]
-	if e == nil {
-		return nil, 0
-	}
-	return e, e.soundAtNs
-}
-
-// wrote reports whether the store has written a slice's file itself, in this run.
-func (c *Checker) wrote(hash manifest.Hash) bool {
-	s := c.store
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	e := s.index.entries[hash]
-	return e != nil && e.written
+func (c *Checker) lastWatched(hash manifest.Hash) (e *entry, unixNs int64) {
+	e = c.store.entryIf(hash, func(e *entry) bool { unixNs = e.soundAtNs; return true })
+	return e, unixNs
 }
 
 // takeInStrays verifies the finished files that the index lacks, and adds the sound ones. They appear

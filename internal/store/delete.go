@@ -90,6 +90,16 @@ func (s *Store) drop(choose func() []*entry) {
 	}
 }
 
+// dropIf drops a slice's entry, if it has one that passes a test.
+func (s *Store) dropIf(h manifest.Hash, test func(*entry) bool) {
+	s.drop(func() []*entry {
+		if e := s.index.entries[h]; e != nil && test(e) {
+			return []*entry{e}
+		}
+		return nil
+	})
+}
+
 // forget takes the entries that choose returns out of the index, and returns those whose files are left for the caller to delete. It
 // calls choose while holding s.mu. The caller must hold s.namesMu. A slice that also lies in an imported file is read from there from
 // then on.

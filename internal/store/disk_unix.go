@@ -3,10 +3,14 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 func diskBytes(dir string) (free, total int64, err error) {
@@ -23,12 +27,6 @@ func overloaded(err error) bool {
 	return isAny(err, unix.EMFILE, unix.ENFILE, unix.ENOMEM, unix.ENOBUFS, unix.EINTR, unix.EAGAIN, unix.EBUSY, unix.ETIMEDOUT)
 }
 
-// SameDisk reports whether two folders are on one file system, and so share their free space.
-func SameDisk(a, b string) bool {
-	var first, second unix.Stat_t
-	return unix.Stat(a, &first) == nil && unix.Stat(b, &second) == nil && first.Dev == second.Dev
-}
-
 // tryLock locks an open folder, and reports whether another has locked it already.
 func tryLock(folder *os.File) (taken bool) {
 	return errors.Is(unix.Flock(int(folder.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
@@ -36,18 +34,13 @@ func tryLock(folder *os.File) (taken bool) {
 
 func unlock(folder *os.File) { _ = unix.Flock(int(folder.Fd()), unix.LOCK_UN) }
 
-// DifferentDisks reports whether two folders are surely on different file systems. It is false if either cannot be looked at.
-func DifferentDisks(a, b string) bool {
-	var first, second unix.Stat_t
-	return unix.Stat(a, &first) == nil && unix.Stat(b, &second) == nil && first.Dev != second.Dev
-}
-
 func versionOf(path string) fileVersion {
 	var stat unix.Stat_t
 	if unix.Stat(path, &stat) != nil {
-		return fileVersion{}
+		return 0
 	}
-	return fileVersion{inode: stat.Ino, bytes: stat.Size, changedNs: stat.Ctim.Nano()}
+	digest := manifest.Sum(fmt.Appendln(nil, stat.Ino, stat.Size, stat.Ctim.Nano()))
+	return fileVersion(binary.BigEndian.Uint64(digest[:]))
 }
 
 func hasOtherLinks(path string) bool {

@@ -3,8 +3,6 @@ package store
 import (
 	"errors"
 	"os"
-	"path/filepath"
-	"strings"
 
 	"golang.org/x/sys/windows"
 )
@@ -28,25 +26,11 @@ func overloaded(err error) bool {
 		windows.ERROR_NO_SYSTEM_RESOURCES, windows.ERROR_SHARING_VIOLATION, windows.ERROR_LOCK_VIOLATION, windows.ERROR_SEM_TIMEOUT)
 }
 
-// SameDisk reports whether two folders are on one volume, and so share their free space.
-func SameDisk(a, b string) bool {
-	first, firstErr := filepath.Abs(a)
-	second, secondErr := filepath.Abs(b)
-	return firstErr == nil && secondErr == nil && strings.EqualFold(filepath.VolumeName(first), filepath.VolumeName(second))
-}
-
 func tryLock(*os.File) (taken bool) { return false }
 
 func unlock(*os.File) {}
 
-// DifferentDisks reports whether two folders are surely on different file systems. It is false if either cannot be looked at.
-func DifferentDisks(a, b string) bool {
-	first, firstErr := filepath.Abs(a)
-	second, secondErr := filepath.Abs(b)
-	return firstErr == nil && secondErr == nil && !SameDisk(first, second)
-}
-
-func versionOf(string) fileVersion { return fileVersion{} }
+func versionOf(string) fileVersion { return 0 }
 
 func hasOtherLinks(path string) bool {
 	f, err := os.Open(path)

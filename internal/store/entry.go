@@ -5,7 +5,6 @@ import (
 	"container/list"
 	"errors"
 	"io/fs"
-	"os"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -72,6 +71,11 @@ func (e *entry) name() string { return fileName(e.slice, e.renamed) }
 
 func (e *entry) isWhole() bool { return e.state == whole || e.state == obsolete || e.state == linked }
 
+func (e *entry) isDurable() bool { return e.durable }
+
+// hasDurableFile is like isDurable, but is false for an imported slice.
+func (e *entry) hasDurableFile() bool { return e.durable && e.link == nil }
+
 func (e *entry) dropped() bool { return e.element == nil }
 
 // awaitsSync reports whether the committer has yet to finish with a whole slice.
@@ -97,7 +101,8 @@ func (e *entry) writtenBytes() int64 {
 func (s *Store) discard(e *entry, cause error) {
 	s.opts.Log.Warn("a slice is damaged or could not be saved, so it is dropped; it will be fetched again if it is needed", "slice", e.slice.Hash, "err", cause)
 	donated := !s.opts.Evict
-	mayBeIntact := donated || !spoilt(cause) || s.readsSoundAgain(e)
+	// The wrong bytes may have come from a file that was still open and has since been replaced, or from a fault on their way from the disk.
+	mayBeIntact := donated || !spoilt(cause) || (e.link == nil && s.found.verify(e.slice) == nil)
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	spoiltFiles := s.forget(func() []*entry {
@@ -112,18 +117,4 @@ func (s *Store) discard(e *entry, cause error) {
 	for _, e := range spoiltFiles {
 		s.discardFile(e.name())
 	}
-}
-
-// readsSoundAgain reports whether the file that has an entry's final name verifies now. The wrong bytes may have come from a file
-// that was still open and has since been replaced, or from a fault on their way from the disk.
-func (s *Store) readsSoundAgain(e *entry) bool {
-	if e.link != nil {
-		return false
-	}
-	f, err := s.disk.Open(fileName(e.slice, true), os.O_RDONLY)
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	return verifyFile(f, e.slice) == nil
 }

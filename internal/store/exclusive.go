@@ -24,9 +24,7 @@ func sharedError(dir string) error {
 
 // checkApart returns an error if dir and siblingDir are one folder.
 func checkApart(dir, siblingDir string) error {
-	ours, ourErr := os.Stat(dir)
-	theirs, theirErr := os.Stat(siblingDir)
-	if ourErr == nil && theirErr == nil && os.SameFile(ours, theirs) {
+	if durable.SameFile(dir, siblingDir) {
 		return sharedError(dir)
 	}
 	return nil

@@ -29,12 +29,9 @@ type foundFiles struct {
 	failedSyncs sync.Map
 }
 
-// A fileVersion changes whenever a file is written or replaced, even by a program that gives it its old time back. It is zero
-// if the file cannot be looked at, or the system does not tell.
-type fileVersion struct {
-	inode            uint64
-	bytes, changedNs int64
-}
+// A fileVersion changes whenever a file is written or replaced, even by a program that gives it its old time back. It is a digest,
+// since a donor has one for each slice. It is zero if the file cannot be looked at, or the system does not tell.
+type fileVersion uint64
 
 func (ff *foundFiles) versionOfFile(slice manifest.Slice) fileVersion {
 	return versionOf(FileOf(ff.store.disk.Name(), slice).Path)
@@ -55,7 +52,7 @@ func (ff *foundFiles) syncIfChanged(hash manifest.Hash) error {
 	if e.link != nil {
 		return s.handleError(e, e.link.table.syncer.sync(e.link.paths()))
 	}
-	if synced != (fileVersion{}) && synced == ff.versionOfFile(e.slice) {
+	if synced != 0 && synced == ff.versionOfFile(e.slice) {
 		return nil
 	}
 	err := ff.syncFile(e.slice)
@@ -75,11 +72,8 @@ func (ff *foundFiles) syncStored(ctx context.Context, hashes ...manifest.Hash) e
 	syncing.SetLimit(syncsAtOnce)
 	versions := make(map[*entry]fileVersion, len(hashes))
 	for _, hash := range hashes {
-		s.mu.Lock()
-		e := s.index.entries[hash]
-		hasOwnFile := e != nil && e.durable && e.link == nil
-		s.mu.Unlock()
-		if !hasOwnFile || ctx.Err() != nil {
+		e := s.entryIf(hash, (*entry).hasDurableFile)
+		if e == nil || ctx.Err() != nil {
 			continue
 		}
 		versions[e] = ff.versionOfFile(e.slice)
@@ -106,14 +100,19 @@ func (ff *foundFiles) syncStored(ctx context.Context, hashes ...manifest.Hash) e
 	return nil
 }
 
-// verifyAndSync returns nil if the file that has a slice's final name is sound, and would survive a power cut.
-func (ff *foundFiles) verifyAndSync(slice manifest.Slice) error {
+// verify returns nil if the file that has a slice's final name is sound.
+func (ff *foundFiles) verify(slice manifest.Slice) error {
 	f, err := ff.store.disk.Open(fileName(slice, true), os.O_RDONLY)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	if err := verifyFile(f, slice); err != nil {
+	return verifyFile(f, slice)
+}
+
+// verifyAndSync is like verify, but the file must also survive a power cut.
+func (ff *foundFiles) verifyAndSync(slice manifest.Slice) error {
+	if err := ff.verify(slice); err != nil {
 		return err
 	}
 	return errors.Join(ff.syncFile(slice), ff.store.disk.Sync())

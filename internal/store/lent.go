@@ -6,7 +6,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -150,19 +149,16 @@ func (l *LentFiles) list() {
 	}
 	// A change in the same tick as the last one would leave the folder's time as it was.
 	complete := folder == nil || time.Since(folder.ModTime()) > timeGranularity
-	listing, err := os.ReadDir(dir)
+	names, err := indexNames(dir)
 	complete = complete && (err == nil || folder == nil)
 	loans := make(map[string]*loan)
-	for _, item := range listing {
-		name := item.Name()
+	for _, name := range names {
 		if known := l.loans[name]; known != nil {
 			loans[name] = known
-		} else if strings.HasSuffix(name, indexSuffix) {
-			table, err := peekTable(dir, name)
-			complete = complete && err == nil
-			if err == nil {
-				loans[name] = &loan{theirs: table}
-			}
+		} else if table, err := readTable(peeked(dir), name); err == nil {
+			loans[name] = &loan{theirs: table}
+		} else {
+			complete = false
 		}
 	}
 	for name, loan := range l.loans {
@@ -176,15 +172,6 @@ func (l *LentFiles) list() {
 	if complete {
 		l.folder = folder
 	}
-}
-
-func peekTable(dir, name string) (*linkTable, error) {
-	d, err := peekFolder(dir)
-	if err != nil {
-		return nil, err
-	}
-	defer d.Close()
-	return readTable(d, name)
 }
 
 // endIfChanged ends a loan if its files have changed since the last look, and reports whether they have.
@@ -222,11 +209,6 @@ func (l *LentFiles) unlink(table *linkTable) {
 // verify reads the wanted slices of a loan, and links those that are sound.
 func (l *LentFiles) verify(ctx context.Context, loan *loan) {
 	s := l.store
-	theirFolder, err := peekFolder(s.opts.SiblingDir)
-	if err != nil {
-		return
-	}
-	defer theirFolder.Close()
 	table := &linkTable{Paths: loan.theirs.Paths, ImportedAt: time.Now()}
 	table.syncer.syncPath = loan.theirs.syncer.syncPath
 	for _, info := range loan.seen {
@@ -250,7 +232,7 @@ func (l *LentFiles) verify(ctx context.Context, loan *loan) {
 		if !l.wanted(link.Hash) {
 			continue
 		}
-		hashes, err := link.verifiedHashes(theirFolder)
+		hashes, err := link.verifiedHashes(peeked(s.opts.SiblingDir))
 		tried[link.Hash] = !overloaded(err) && !isAny(err, ctxtime.ErrStalled)
 		if err == nil {
 			table.Slices = append(table.Slices, linkedSlice{Slice: link.Slice, Extents: link.Extents})
@@ -270,7 +252,7 @@ func (l *LentFiles) verify(ctx context.Context, loan *loan) {
 			present = append(present, path)
 		}
 	}
-	_, err = ctxtime.Within(&loan.theirs.drive.Guard, writePatience, func() (any, error) { return nil, table.syncer.sync(present) })
+	_, err := ctxtime.Within(&loan.theirs.drive.Guard, writePatience, func() (any, error) { return nil, table.syncer.sync(present) })
 	if err == nil && l.endIfChanged(loan) {
 		return
 	}
@@ -298,12 +280,9 @@ func (l *LentFiles) worthRetrying(loan *loan) bool {
 	if len(loan.unsettled) == 0 || time.Now().Before(loan.retryAt) {
 		return false
 	}
-	if theirFolder, err := peekFolder(l.store.opts.SiblingDir); err == nil {
-		defer theirFolder.Close()
-		for _, link := range loan.unsettled {
-			if _, err := link.verifiedHashes(theirFolder); err == nil {
-				return true
-			}
+	for _, link := range loan.unsettled {
+		if _, err := link.verifiedHashes(peeked(l.store.opts.SiblingDir)); err == nil {
+			return true
 		}
 	}
 	loan.retryLater()
@@ -319,7 +298,7 @@ func (l *LentFiles) endOthersIfChanged(except *loan) {
 }
 
 // verifiedHashes reads a linked slice of the store in d, and returns its chunk hashes if all of it is sound.
-func (link *linkedSlice) verifiedHashes(d disk) ([]byte, error) {
+func (link *linkedSlice) verifiedHashes(d readableDisk) ([]byte, error) {
 	f, err := link.open(d)
 	if err != nil {
 		return nil, err
@@ -336,6 +315,6 @@ func (link *linkedSlice) verifiedHashes(d disk) ([]byte, error) {
 // ListImports lists the slices that a store's folder has imported. It does not look at the user's files.
 func ListImports(dir string) (hashes []manifest.Hash) {
 	// A list that cannot be read lends nothing.
-	_ = eachTable(dir, func(_ disk, table *linkTable) { hashes = slices.AppendSeq(hashes, maps.Keys(table.byHash)) })
+	_ = eachTable(dir, func(table *linkTable) { hashes = slices.AppendSeq(hashes, maps.Keys(table.byHash)) })
 	return hashes
 }

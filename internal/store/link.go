@@ -248,7 +248,7 @@ func (im *Imports) ForgetCopied(paths []string, hashes []manifest.Hash) error {
 	copied := make(map[manifest.Hash]bool)
 	for _, h := range hashes {
 		e := s.index.entries[h]
-		copied[h] = e != nil && e.link == nil && e.durable
+		copied[h] = e != nil && e.hasDurableFile()
 	}
 	s.mu.Unlock()
 	return im.forget(tables, copied)
@@ -311,11 +311,7 @@ func (im *Imports) saveSubset(old *linkTable, kept []*linkedSlice) (*linkTable, 
 
 // Linked reports whether a slice is in a file outside the store.
 func (im *Imports) Linked(h manifest.Hash) bool {
-	s := im.store
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	e := s.index.entries[h]
-	return e != nil && e.link != nil
+	return im.store.entryIf(h, func(e *entry) bool { return e.link != nil }) != nil
 }
 
 func writeIndex(d disk, name string, index []byte) error {
@@ -345,7 +341,7 @@ func (im *Imports) loadLinks(name string) error {
 	return nil
 }
 
-func readTable(d disk, name string) (*linkTable, error) {
+func readTable(d readableDisk, name string) (*linkTable, error) {
 	f, err := d.Open(name, os.O_RDONLY)
 	if err != nil {
 		return nil, err
@@ -371,7 +367,7 @@ func readTable(d disk, name string) (*linkTable, error) {
 
 // locate validates a table, and works out the offset of each slice's chunk hashes in the index
 // file.
-func (t *linkTable) locate(d disk, name string, tableBytes int64) error {
+func (t *linkTable) locate(d readableDisk, name string, tableBytes int64) error {
 	t.name = name
 	t.byHash = make(map[manifest.Hash]*linkedSlice, len(t.Slices))
 	at := int64(binary.Size(tableBytes)) + tableBytes
@@ -399,7 +395,7 @@ func (t *linkTable) locate(d disk, name string, tableBytes int64) error {
 // then the chunks' hashes.
 type linkedFile struct{ extentReader[file] }
 
-func (link *linkedSlice) open(d disk) (file, error) {
+func (link *linkedSlice) open(d readableDisk) (file, error) {
 	index, err := d.Open(link.table.name, os.O_RDONLY)
 	if err != nil {
 		return nil, err

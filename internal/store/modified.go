@@ -11,14 +11,9 @@ import (
 // Modified returns when the file of a whole slice was last written. It reads no weights, so it is a cheap
 // way to notice that a file has been deleted, truncated or overwritten. It cannot notice a failing disk.
 func (s *Store) Modified(hash manifest.Hash) (time.Time, error) {
-	s.mu.Lock()
-	e, err := s.index.find(hash)
-	if err == nil && !e.isWhole() {
-		err = ErrMissing
-	}
-	s.mu.Unlock()
+	e, err := s.findIf(hash, (*entry).isWhole)
 	if err != nil {
-		return time.Time{}, sliceError(hash, err)
+		return time.Time{}, err
 	}
 	if e.link != nil {
 		return latestWrite(e.link.table.drive.stat, e.link.paths()...) // No lock is held, since the user's drive may not answer.
@@ -57,11 +52,8 @@ func latestWrite(stat func(string) (fs.FileInfo, error), names ...string) (lates
 // Like Modified, it reads no weights. It leaves imported slices to Relink.
 func (s *Store) CheckName(hash manifest.Hash) error {
 	s.namesMu.Lock()
-	s.mu.Lock()
-	e := s.index.entries[hash]
-	ownFile := e != nil && e.isWhole() && e.link == nil
-	s.mu.Unlock()
-	if !ownFile {
+	e := s.entryIf(hash, (*entry).isWhole)
+	if e == nil || e.link != nil {
 		s.namesMu.Unlock()
 		return nil
 	}

@@ -15,14 +15,9 @@ import (
 
 // VerifyOnDisk implements Reader.
 func (s *Store) VerifyOnDisk(hash manifest.Hash) error {
-	s.mu.Lock()
-	e, err := s.index.find(hash)
-	if err == nil && !e.durable {
-		err = ErrMissing
-	}
-	s.mu.Unlock()
+	e, err := s.findIf(hash, (*entry).isDurable)
 	if err != nil {
-		return sliceError(hash, err)
+		return err
 	}
 	if e.link != nil {
 		limit := drivePatience * time.Duration(1+e.slice.Bytes/scanBytes)
@@ -46,7 +41,7 @@ func (o *Origin) VerifyOnDisk(h manifest.Hash) error {
 	var slice manifest.Slice
 	for _, s := range o.served() {
 		refs := s.Manifest.Refs(h)
-		if len(refs) == 0 || s.overdue.Load() > 0 {
+		if len(refs) == 0 || s.drive.Stalled() {
 			continue
 		}
 		index := int(refs[0].Index)

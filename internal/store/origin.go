@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -26,7 +27,7 @@ type Source struct {
 	Manifest *manifest.Manifest
 	// Paths are the model's GGUF files. The File of a manifest.Extent is an index into them.
 	Paths []string
-	// ChunkHashes returns the chunk hashes of a slice, given the slice's index in the manifest.
+	// ChunkHashes returns the chunk hashes of a slice, given the slice's index in the manifest. It is nil for a replaced version.
 	ChunkHashes func(slice int) (manifest.ChunkHashes, error)
 }
 
@@ -37,12 +38,17 @@ type Origin struct {
 	Swarm catalog.Key
 
 	watchers watchers
+	reads    atomic.Int64
 
 	// mu is never held while a file is touched, since one model's drive may hang while the others work.
 	mu sync.Mutex
 	// sources are the models being served, and unopened are those whose files the last call of Set
 	// could not open. Both lists are replaced, and never changed.
 	sources, unopened []*openSource
+	// replaced has the versions that SetReplaced was last given, and offered those of them whose files it found (replaced.go).
+	replaced, offered []*openSource
+	// unreadable has the slices of those whose reading has failed since then.
+	unreadable map[manifest.Hash]bool
 	// rotten has the slices that failed their verification, and have not passed it since. A slice's value is true while it
 	// is withheld, and false while it is offered because its file looks restored.
 	rotten map[manifest.Hash]bool
@@ -54,8 +60,9 @@ type Origin struct {
 // NewOrigin returns an Origin that holds nothing yet.
 func NewOrigin() *Origin {
 	return &Origin{
-		rotten: make(map[manifest.Hash]bool),
-		hashes: make(map[manifest.Hash]manifest.ChunkHashes),
+		rotten:     make(map[manifest.Hash]bool),
+		unreadable: make(map[manifest.Hash]bool),
+		hashes:     make(map[manifest.Hash]manifest.ChunkHashes),
 	}
 }
 
@@ -65,15 +72,7 @@ func (o *Origin) Set(sources ...Source) error {
 	o.mu.Lock()
 	known := slices.Concat(o.sources, o.unopened)
 	o.mu.Unlock()
-	var all []*openSource
-	for _, source := range sources {
-		if i := slices.IndexFunc(known, source.isOpenAs); i >= 0 {
-			all = append(all, known[i])
-			known = slices.Delete(known, i, i+1)
-		} else {
-			all = append(all, &openSource{Source: source, limiter: newIOLimiter(), mark: seedMark(o.Swarm)})
-		}
-	}
+	all, gone := o.reuse(known, sources)
 	err := errors.Join(forEach(all, func(s *openSource) error {
 		// Files that are open stay in use even if they have lost their names, since they may be the model's last copy.
 		if s.isOpen() {
@@ -85,11 +84,25 @@ func (o *Origin) Set(sources ...Source) error {
 		return nil
 	})...)
 	o.replaceSources(all)
-	forEach(known, func(s *openSource) error {
+	forEach(gone, func(s *openSource) error {
 		s.close()
 		return nil
 	})
 	return err
+}
+
+// reuse returns an openSource for each of some sources, which is a known one if possible, and the known ones that are left over.
+func (o *Origin) reuse(known []*openSource, sources []Source) (all, left []*openSource) {
+	left = slices.Clone(known)
+	for _, source := range sources {
+		if i := slices.IndexFunc(left, source.isOpenAs); i >= 0 {
+			all = append(all, left[i])
+			left = slices.Delete(left, i, i+1)
+		} else {
+			all = append(all, &openSource{Source: source, limiter: newIOLimiter(), mark: seedMark(o.Swarm)})
+		}
+	}
+	return all, left
 }
 
 // replaceSources serves those of the models whose files are open.
@@ -167,7 +180,7 @@ func (o *Origin) Watch(f func(Event)) (stop func()) { return o.watchers.add(f) }
 func (o *Origin) Has(h manifest.Hash) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.holdsLocked(h)
+	return o.holdsLocked(h) || o.offersReplacedLocked(h)
 }
 
 func (o *Origin) holdsLocked(h manifest.Hash) bool {
@@ -175,7 +188,11 @@ func (o *Origin) holdsLocked(h manifest.Hash) bool {
 }
 
 // Durable implements Reader.
-func (o *Origin) Durable(h manifest.Hash) bool { return o.Has(h) }
+func (o *Origin) Durable(h manifest.Hash) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.holdsLocked(h)
+}
 
 // List implements Reader.
 func (o *Origin) List() []manifest.Hash {
@@ -206,8 +223,12 @@ func (o *Origin) Hashes(slice manifest.Slice) (hashes manifest.ChunkHashes, err 
 	return hashes, err
 }
 
+// Reads counts the calls of ReadChunks.
+func (o *Origin) Reads() int64 { return o.reads.Load() }
+
 // ReadChunks implements Reader.
 func (o *Origin) ReadChunks(slice manifest.Slice, first, count int, buf []byte) (data []byte, err error) {
+	o.reads.Add(1)
 	if !inRange(slice, first, count) {
 		return nil, sliceError(slice.Hash, ErrMissing)
 	}
@@ -222,11 +243,19 @@ func (o *Origin) ReadChunks(slice manifest.Slice, first, count int, buf []byte) 
 // stops offering it.
 func (o *Origin) serve(slice manifest.Slice, read func(io.ReaderAt, manifest.ChunkHashes) error) error {
 	h := slice.Hash
-	if !o.Has(h) {
+	o.mu.Lock()
+	sources := o.sources
+	listed := o.holdsLocked(h)
+	held := listed || o.offersReplacedLocked(h)
+	if !listed {
+		sources = o.offered
+	}
+	o.mu.Unlock()
+	if !held {
 		return sliceError(h, ErrMissing)
 	}
 	var misdescribed error
-	err := o.tryEach(h, func(r io.ReaderAt, hashes manifest.ChunkHashes) error {
+	err := o.tryEach(sources, h, func(r io.ReaderAt, hashes manifest.ChunkHashes) error {
 		if !sameShape(hashes.Slice(), slice) {
 			misdescribed = sliceError(h, ErrMissing)
 			return nil
@@ -241,6 +270,11 @@ func (o *Origin) serve(slice manifest.Slice, read func(io.ReaderAt, manifest.Chu
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if !listed {
+		o.unreadable[h] = true
+		o.announceReplacedLocked(h)
+		return sliceError(h, err)
+	}
 	if !o.holdsLocked(h) && !o.rotten[h] {
 		return sliceError(h, ErrMissing) // Its model has been withdrawn meanwhile.
 	}
@@ -254,17 +288,12 @@ func (o *Origin) serve(slice manifest.Slice, read func(io.ReaderAt, manifest.Chu
 	return sliceError(h, fmt.Errorf("%w (%s)", ErrRotten, err.Error()))
 }
 
-// tryEach calls read for each place where a slice lies in the models' files, until a call succeeds.
-func (o *Origin) tryEach(h manifest.Hash, read func(io.ReaderAt, manifest.ChunkHashes) error) error {
+// tryEach calls read for each place where a slice lies in some models' files, until a call succeeds.
+func (o *Origin) tryEach(sources []*openSource, h manifest.Hash, read func(io.ReaderAt, manifest.ChunkHashes) error) error {
 	err := ErrMissing
-	for _, s := range o.served() {
+	for _, s := range sources {
 		for ref := range s.Manifest.Places(h) {
-			var hashes manifest.ChunkHashes
-			hashes, err = o.chunkHashes(s, int(ref.Index))
-			if err == nil {
-				err = s.readSlice(int(ref.Index), func(r io.ReaderAt) error { return read(r, hashes) })
-			}
-			if err == nil {
+			if err = o.readSlice(s, int(ref.Index), read); err == nil {
 				return nil
 			}
 			err = fmt.Errorf("%s of %s: %w", s.Manifest.Describe(int(ref.Index)), s.Paths[0], err)
@@ -273,7 +302,22 @@ func (o *Origin) tryEach(h manifest.Hash, read func(io.ReaderAt, manifest.ChunkH
 	return err
 }
 
-func (o *Origin) chunkHashes(s *openSource, slice int) (manifest.ChunkHashes, error) {
+// readSlice calls read with the bytes and the chunk hashes of the model's slice that has the given index.
+func (o *Origin) readSlice(s *openSource, slice int, read func(io.ReaderAt, manifest.ChunkHashes) error) error {
+	return s.use(func(files []limitedFile) error { return o.readIn(files, s, slice, read) })
+}
+
+// readIn is like readSlice, in files that need not be the model's yet.
+func (o *Origin) readIn(files []limitedFile, s *openSource, slice int, read func(io.ReaderAt, manifest.ChunkHashes) error) error {
+	data := extentReader[limitedFile]{files, s.Manifest.Extents(slice)}
+	hashes, err := o.chunkHashes(s, slice, data)
+	if err != nil {
+		return err
+	}
+	return read(data, hashes)
+}
+
+func (o *Origin) chunkHashes(s *openSource, slice int, data io.ReaderAt) (manifest.ChunkHashes, error) {
 	h := s.Manifest.Slice(slice).Hash
 	o.mu.Lock()
 	hashes, ok := o.hashes[h]
@@ -281,9 +325,14 @@ func (o *Origin) chunkHashes(s *openSource, slice int) (manifest.ChunkHashes, er
 	if ok {
 		return hashes, nil
 	}
-	s.limiter.acquire()
-	hashes, err := s.ChunkHashes(slice)
-	s.limiter.release()
+	var err error
+	if s.ChunkHashes == nil {
+		hashes, err = hashChunks(data, s.Manifest.Slice(slice))
+	} else {
+		s.limiter.acquire()
+		hashes, err = s.ChunkHashes(slice)
+		s.limiter.release()
+	}
 	if err != nil {
 		return hashes, err
 	}
@@ -312,7 +361,7 @@ func (o *Origin) recheckDamaged() {
 		return s.unlessHung(s.open)
 	})
 	for i, h := range rotten {
-		o.noteRecheck(h, o.tryEach(h, verify) == nil, rotten[i+1:])
+		o.noteRecheck(h, o.tryEach(o.served(), h, verify) == nil, rotten[i+1:])
 	}
 
 	o.mu.Lock()

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
@@ -33,7 +34,7 @@ func TestOriginGoesOnBesideADriveThatHangs(t *testing.T) {
 		<-began
 	}
 
-	want(t, o.Set(unopened, sound), errHung)
+	want(t, o.Set(unopened, sound), ctxtime.ErrStalled)
 	wantReadable(t, o, samples[0])
 	if o.Damaged() != unopened.Manifest.Len() {
 		t.Errorf("%d slices count as damaged", o.Damaged())

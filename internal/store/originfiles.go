@@ -3,11 +3,11 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
@@ -45,11 +45,7 @@ func (o *Origin) Reopen(h manifest.Hash) error {
 
 // verifyAndSync returns nil if one model's own files have a slice, and would keep it through a power cut.
 func (o *Origin) verifyAndSync(s *openSource, h manifest.Hash) error {
-	index := int(s.Manifest.Refs(h)[0].Index)
-	hashes, err := o.chunkHashes(s, index)
-	if err == nil {
-		err = s.readSlice(index, func(r io.ReaderAt) error { return verify(r, hashes) })
-	}
+	err := o.readSlice(s, int(s.Manifest.Refs(h)[0].Index), verify)
 	if err == nil {
 		err = s.syncer.sync(s.Paths)
 	}
@@ -71,7 +67,7 @@ func (o *Origin) namelessSlices() (n int) {
 // been replaced by good copies, it opens those.
 func (o *Origin) checkNames(s *openSource) error {
 	switch err := s.unlessHung(func() error { return s.use(s.checkNamed) }); {
-	case errors.Is(err, errHung):
+	case errors.Is(err, ctxtime.ErrStalled):
 		return fmt.Errorf("the seed cannot check the files of model %s: %s: %w", s.Manifest.Name(), s.Paths[0], err)
 	case err != nil && !o.takeReplacement(s):
 		return fmt.Errorf("a file of model %s has been deleted or replaced: %s: %w", s.Manifest.Name(), s.Paths[0], os.ErrNotExist)
@@ -118,9 +114,7 @@ func (o *Origin) verifyAndReplace(s *openSource) bool {
 	}
 	// Begin with the slice that spoilt the last attempt, so that a bad file is not read in full each time.
 	for range s.Manifest.Len() {
-		hashes, err := o.chunkHashes(s, s.nextToVerify)
-		r := extentReader[limitedFile]{fresh.parts, s.Manifest.Extents(s.nextToVerify)}
-		if err != nil || verify(r, hashes) != nil || !s.isOpen() {
+		if o.readIn(fresh.parts, s, s.nextToVerify, verify) != nil || !s.isOpen() {
 			fresh.close()
 			return false
 		}

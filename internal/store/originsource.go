@@ -1,20 +1,17 @@
 package store
 
 import (
-	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 )
 
 // hungAfter is how long a seed waits for a model's drive before it goes on without that model.
 const hungAfter = 3 * time.Second
-
-var errHung = errors.New("its drive does not answer")
 
 // An openSource is a model whose files an Origin has open, or is trying to open.
 type openSource struct {
@@ -22,9 +19,8 @@ type openSource struct {
 	limiter ioLimiter
 	syncer  fileSyncer
 	// mark is the seed's mark on the files (mark.go).
-	mark int64
-	// overdue counts the calls that unlessHung has given up on, and that have not yet returned.
-	overdue atomic.Int32
+	mark  int64
+	drive ctxtime.Guard
 
 	// replacing is held while new files at the model's paths are verified. It guards nextToVerify, the
 	// slice that is to be verified next.
@@ -55,28 +51,10 @@ func (source Source) isOpenAs(s *openSource) bool {
 	return s.Manifest.Hash() == source.Manifest.Hash() && slices.Equal(s.Paths, source.Paths)
 }
 
-// unlessHung calls do, and returns errHung if that takes too long, or if an earlier call still has not returned.
+// unlessHung calls do, and returns ctxtime.ErrStalled if that takes too long, or if an earlier call still has not returned.
 func (s *openSource) unlessHung(do func() error) error {
-	if s.overdue.Load() > 0 {
-		return errHung
-	}
-	var err error
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		err = do()
-	}()
-	select {
-	case <-done:
-		return err
-	case <-time.After(hungAfter):
-	}
-	s.overdue.Add(1)
-	go func() {
-		<-done
-		s.overdue.Add(-1)
-	}()
-	return errHung
+	_, err := ctxtime.Within(&s.drive, hungAfter, func() (any, error) { return nil, do() })
+	return err
 }
 
 // openPaths opens the files that are now at the model's paths.
@@ -143,6 +121,9 @@ func (s *openSource) isOpen() bool {
 
 // use calls do with the open files, which stay open meanwhile.
 func (s *openSource) use(do func([]limitedFile) error) error {
+	if s.ChunkHashes == nil { // The version is a replaced one.
+		return s.useAfresh(do)
+	}
 	s.mu.Lock()
 	files := s.files
 	if files == nil {
@@ -155,11 +136,14 @@ func (s *openSource) use(do func([]limitedFile) error) error {
 	return do(files.parts)
 }
 
-// readSlice calls read with the bytes of the model's slice that has the given index.
-func (s *openSource) readSlice(slice int, read func(io.ReaderAt) error) error {
-	return s.use(func(files []limitedFile) error {
-		return read(extentReader[limitedFile]{files, s.Manifest.Extents(slice)})
-	})
+// useAfresh calls do with the files that are now at the model's paths, and closes them again.
+func (s *openSource) useAfresh(do func([]limitedFile) error) error {
+	files, err := s.openPaths()
+	if err != nil {
+		return err
+	}
+	defer files.close()
+	return do(files.parts)
 }
 
 // forEach calls do for all the models at once, so that several on a hung drive cost one wait. It returns the

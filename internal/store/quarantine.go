@@ -158,12 +158,7 @@ func (q *Quarantine) recheck(h manifest.Hash) (recovered, wrong bool) {
 
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
-	s.drop(func() []*entry {
-		if e := s.index.entries[h]; err == nil && e != nil && e.state == abandoned {
-			return []*entry{e}
-		}
-		return nil
-	})
+	s.dropIf(h, func(e *entry) bool { return err == nil && e.state == abandoned })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e := s.index.entries[h]

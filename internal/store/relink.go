@@ -343,11 +343,7 @@ func (im *Imports) importedLocked(h manifest.Hash) bool {
 // Doubtful reports whether a slice is read from an imported file that has been written since its import. Only Verify
 // can tell whether the store really has it.
 func (im *Imports) Doubtful(h manifest.Hash) bool {
-	s := im.store
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	e := s.index.entries[h]
-	return e != nil && e.link != nil && !e.link.untouched()
+	return im.store.entryIf(h, func(e *entry) bool { return e.link != nil && !e.link.untouched() }) != nil
 }
 
 // FilesInUse returns the user's files from which the store reads any of some slices.
@@ -368,16 +364,27 @@ func (im *Imports) FilesInUse(among func(manifest.Hash) bool) []string {
 
 // HasImports reports whether a store's folder has any list of imported slices. It does not look at the user's files.
 func HasImports(dir string) bool {
-	listing, _ := os.ReadDir(dir) // A folder that cannot be listed has none that can be used.
-	return slices.ContainsFunc(listing, func(item fs.DirEntry) bool { return strings.HasSuffix(item.Name(), indexSuffix) })
+	names, _ := indexNames(dir) // A folder that cannot be listed has none that can be used.
+	return len(names) > 0
+}
+
+func indexNames(dir string) (names []string, _ error) {
+	err := VisitNames(dir, func(name string) {
+		if strings.HasSuffix(name, indexSuffix) {
+			names = append(names, name)
+		}
+	})
+	return names, err
 }
 
 // SurveyImports lists the slices that a store's folder has imported from files that are present and unchanged,
 // without opening the store. It leaves out whatever cannot be read.
 func SurveyImports(dir string) map[manifest.Hash]bool {
 	imported := make(map[manifest.Hash]bool)
-	_ = eachTable(dir, func(d disk, table *linkTable) {
-		table.seen = table.stat(d)
+	_ = eachTable(dir, func(table *linkTable) {
+		if seen := table.drive.statAll(table.Paths); !table.drive.Stalled() {
+			table.seen = seen
+		}
 		for h, link := range table.byHash {
 			imported[h] = imported[h] || link.untouched()
 		}
@@ -390,7 +397,7 @@ func SurveyUnfinished(dir string) (hashes []manifest.Hash, _ error) {
 	if !HasImports(dir) {
 		return nil, nil
 	}
-	err := eachTable(dir, func(_ disk, table *linkTable) {
+	err := eachTable(dir, func(table *linkTable) {
 		if table.Unfinished || table.mayBeUnfinished() {
 			hashes = slices.AppendSeq(hashes, maps.Keys(table.byHash))
 		}
@@ -419,20 +426,12 @@ func (t *linkTable) mayBeUnfinished() bool {
 
 // eachTable calls visit for each list of imported slices in a store's folder. It returns an error if it has missed one that may be
 // readable later.
-func eachTable(dir string, visit func(disk, *linkTable)) error {
-	d, err := peekFolder(dir)
-	if err != nil {
-		return err
-	}
-	defer d.Close()
-	listing, missed := d.List()
-	for _, item := range listing {
-		if !strings.HasSuffix(item.Name(), indexSuffix) {
-			continue
-		}
-		table, err := readTable(d, item.Name())
+func eachTable(dir string, visit func(*linkTable)) error {
+	names, missed := indexNames(dir)
+	for _, name := range names {
+		table, err := readTable(peeked(dir), name)
 		if err == nil {
-			visit(d, table)
+			visit(table)
 		} else if _, ofTheDisk := errors.AsType[*fs.PathError](err); ofTheDisk {
 			missed = err
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -19,7 +20,8 @@ func (c *Cache) Rescan() {
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	folder := durable.IDOf(s.Dir())
-	listing, err := s.disk.List()
+	names := make(map[string]bool)
+	err := s.disk.Visit(func(name string) { names[name] = true })
 	isDonors := checkNotDonated(s.Dir()) != nil || checkApart(s.Dir(), s.opts.SiblingDir) != nil
 	if err != nil || isDonors || (s.opts.MayTakeIn != nil && !s.opts.MayTakeIn()) {
 		return
@@ -28,10 +30,7 @@ func (c *Cache) Rescan() {
 	if _, err := s.disk.FreeBytes(); err != nil {
 		return
 	}
-	names := make(map[string]bool, len(listing))
-	for _, item := range listing {
-		names[item.Name()] = true
-	}
+
 	s.forget(func() (gone []*entry) {
 		for e := range s.index.byState[whole].all() {
 			if e.durable && !names[e.name()] {
@@ -44,8 +43,7 @@ func (c *Cache) Rescan() {
 	foundSlices := false
 	s.mu.Lock()
 	c.listed = folder
-	for _, item := range listing {
-		name := item.Name()
+	for _, name := range slices.Sorted(maps.Keys(names)) {
 		switch slice, final, ok := parseName(name); {
 		case ok && final && s.index.entries[slice.Hash] == nil && s.index.quarantined[slice.Hash] == nil:
 			s.restoreWhole(slice)

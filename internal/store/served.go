@@ -139,3 +139,12 @@ func (s *Served) tryEach(hash manifest.Hash, do func(v Source, index int) error)
 	}
 	return err
 }
+
+// Files returns the paths of each version's files.
+func (s *Served) Files() map[manifest.Hash][]string {
+	files := make(map[manifest.Hash][]string)
+	for _, version := range s.list() {
+		files[version.Manifest.Hash()] = version.Paths
+	}
+	return files
+}

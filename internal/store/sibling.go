@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
@@ -150,11 +151,8 @@ func (sib *Sibling) Deduplicate(ctx context.Context) {
 
 func (sib *Sibling) deduplicate(hash manifest.Hash) {
 	s := sib.store
-	s.mu.Lock()
-	e := s.index.entries[hash]
-	ownFile := e != nil && e.durable && e.link == nil
-	s.mu.Unlock()
-	if !ownFile || s.Sibling.sharesFile(s.disk, e.slice) {
+	e := s.entryIf(hash, (*entry).hasDurableFile)
+	if e == nil || FileOf(s.Dir(), e.slice).SharedWith(sib.dir) {
 		return
 	}
 	// Make the link before verifying the file, so that nothing is read on a disk that has no hard
@@ -171,20 +169,6 @@ func (sib *Sibling) deduplicate(hash manifest.Hash) {
 		// Close the old file, because its disk space is not freed while it is open.
 		s.forgetHandle(hash)
 	}
-}
-
-// sharesFile reports whether a slice's file on d and its file in the sibling store are hard links
-// to the same file.
-func (sib *Sibling) sharesFile(d disk, slice manifest.Slice) bool {
-	if sib.dir == "" {
-		return false
-	}
-	ours, err := d.Stat(fileName(slice, true))
-	if err != nil {
-		return false
-	}
-	theirs, err := os.Stat(FileOf(sib.dir, slice).Path)
-	return err == nil && os.SameFile(ours, theirs)
 }
 
 // FreeableBytes returns how much disk space removing a slice would free. It returns zero for a
@@ -210,10 +194,5 @@ func (r *Room) FreeableBytes(h manifest.Hash) int64 {
 // SharedWith reports whether the store in siblingDir has a hard link to this file, in which case
 // deleting the file would free no disk space.
 func (f File) SharedWith(siblingDir string) bool {
-	ours, err := os.Stat(f.Path)
-	if err != nil {
-		return false
-	}
-	theirs, err := os.Stat(FileOf(siblingDir, f.Slice).Path)
-	return err == nil && os.SameFile(ours, theirs)
+	return durable.SameFile(f.Path, FileOf(siblingDir, f.Slice).Path)
 }

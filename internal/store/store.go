@@ -223,29 +223,38 @@ func (s *Store) Dir() string { return s.disk.Name() }
 func (s *Store) Watch(f func(Event)) (stop func()) { return s.watchers.add(f) }
 
 // Has implements Reader.
-func (s *Store) Has(h manifest.Hash) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	e := s.index.entries[h]
-	return e != nil && e.isWhole()
-}
+func (s *Store) Has(h manifest.Hash) bool { return s.entryIf(h, (*entry).isWhole) != nil }
 
 // Durable implements Reader.
-func (s *Store) Durable(h manifest.Hash) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	e := s.index.entries[h]
-	return e != nil && e.durable
-}
+func (s *Store) Durable(h manifest.Hash) bool { return s.entryIf(h, (*entry).isDurable) != nil }
 
 // Find returns the durable slice that has a hash. Its file's name describes it, so no manifest is needed.
 func (s *Store) Find(h manifest.Hash) (manifest.Slice, bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if e := s.index.entries[h]; e != nil && e.durable {
+	if e := s.entryIf(h, (*entry).isDurable); e != nil {
 		return e.slice, true
 	}
 	return manifest.Slice{}, false
+}
+
+// entryIf returns a slice's entry, or nil unless there is one that passes a test. It calls test while holding s.mu.
+func (s *Store) entryIf(h manifest.Hash, test func(*entry) bool) *entry {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if e := s.index.entries[h]; e != nil && test(e) {
+		return e
+	}
+	return nil
+}
+
+// findIf is like entryIf, but returns ErrMissing or ErrClosed in place of nil.
+func (s *Store) findIf(h manifest.Hash, test func(*entry) bool) (*entry, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e, err := s.index.find(h)
+	if err != nil || !test(e) {
+		return nil, sliceError(h, cmp.Or(err, ErrMissing))
+	}
+	return e, nil
 }
 
 // Have returns the chunks of a slice that can be read. It does no I/O.
@@ -293,7 +302,16 @@ func (s *Store) durableEntries() []*entry {
 }
 
 // Len returns the number of durable slices.
-func (s *Store) Len() int { return len(s.durableEntries()) }
+func (s *Store) Len() (n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range s.index.entries {
+		if e.durable {
+			n++
+		}
+	}
+	return n
+}
 
 // UnknownFreeBytes stands for the free space of a disk that reports no size, as some network and memory file systems do. It is
 // more than any cap, so such a disk counts as full only once it has refused a write.

@@ -94,14 +94,10 @@ func writeUnverified(d disk, slice manifest.Slice, chunks map[int][]byte, isNew 
 	return written, err
 }
 
-// Has reports whether KeepUnverified has saved chunks of a slice. It does no I/O.
-func (u *Unverified) Has(h manifest.Hash) bool {
-	s := u.store
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	e := s.index.entries[h]
-	return e != nil && e.unverified != nil
-}
+// Has reports whether Keep has saved chunks of a slice. It does no I/O.
+func (u *Unverified) Has(h manifest.Hash) bool { return u.store.entryIf(h, hasUnverified) != nil }
+
+func hasUnverified(e *entry) bool { return e.unverified != nil }
 
 // Read returns, by number, the saved chunks of a slice that still are as they came. Nothing shows that they are right, so
 // the caller must verify them before it uses them.
@@ -125,17 +121,12 @@ func (u *Unverified) Read(slice manifest.Slice) map[int][]byte {
 	return chunks
 }
 
-// Drop deletes what KeepUnverified has saved of a slice.
+// Drop deletes what Keep has saved of a slice.
 func (u *Unverified) Drop(h manifest.Hash) {
 	s := u.store
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
-	s.drop(func() []*entry {
-		if e := s.index.entries[h]; e != nil && e.unverified != nil {
-			return []*entry{e}
-		}
-		return nil
-	})
+	s.dropIf(h, hasUnverified)
 }
 
 // readChecksums returns, by the chunk's number, the checksums in an unfinished file that are not zero.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
 // drivePatience is how long one call on a user's file may take, before its drive counts as away. It lets a sleeping disk spin up.
@@ -52,15 +53,11 @@ func (f userFile) Close() error {
 
 // IsAmongFiles reports whether path leads to the same file as one of the others. It gives up on their drive if that does not answer.
 func IsAmongFiles(path string, others []string) bool {
-	info, err := os.Stat(path)
-	if err != nil {
+	if _, err := os.Stat(path); err != nil {
 		return false
 	}
 	found, _ := ctxtime.Within(new(ctxtime.Guard), lookPatience, func() (bool, error) {
-		return slices.ContainsFunc(others, func(other string) bool {
-			otherInfo, err := os.Stat(other)
-			return err == nil && os.SameFile(info, otherInfo)
-		}), nil
+		return slices.ContainsFunc(others, func(other string) bool { return durable.SameFile(path, other) }), nil
 	})
 	return found
 }

@@ -30,11 +30,8 @@ func (s *Store) begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 	defer s.Writes.begin()()
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
-	s.drop(func() []*entry {
-		if e := s.index.entries[slice.Hash]; e != nil && e.state == abandoned && (!sameShape(e.slice, slice) || e.unverified != nil) {
-			return []*entry{e}
-		}
-		return nil
+	s.dropIf(slice.Hash, func(e *entry) bool {
+		return e.state == abandoned && (!sameShape(e.slice, slice) || e.unverified != nil)
 	})
 	s.mu.Lock()
 	have, err = s.index.resume(slice, !evict)

@@ -141,7 +141,7 @@ func (p *prover) verify(t target) (manifest.ChunkHashes, error) {
 
 // uploads implements readingQueue.uploads. Only a seed counts them, since a chat has other sources than any one donor.
 func (p *prover) uploads() int64 {
-	if files, isSeed := p.holdings.(*store.SeedReader); isSeed {
+	if files, isSeed := p.holdings.(*store.Origin); isSeed {
 		return files.Reads() - p.sampled.Load()
 	}
 	return 0
