@@ -106,21 +106,11 @@ func (env *environment) whileUnpaused(ctx context.Context, task func(context.Con
 	if err := env.checkUnpaused(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stopped := make(chan error, 1)
-	go func() {
-		var refusal error
-		for refusal == nil && ctxtime.Sleep(ctx, checkEvery) {
-			refusal = env.checkUnpaused()
-		}
-		cancel()
-		stopped <- refusal
-	}()
-	err := task(ctx)
-	cancel()
-	if refusal := <-stopped; err != nil && refusal != nil {
-		return refusal
+	watched, stop := ctxtime.Watch(ctx, checkEvery, func(context.Context) error { return env.checkUnpaused() })
+	defer stop()
+	err := task(watched)
+	if paused := watched.Err() != nil && ctx.Err() == nil; err != nil && paused {
+		return context.Cause(watched)
 	}
 	return err
 }

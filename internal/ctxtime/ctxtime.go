@@ -4,6 +4,7 @@ package ctxtime
 import (
 	"context"
 	"iter"
+	"sync"
 	"time"
 )
 
@@ -31,4 +32,20 @@ func Tick(ctx context.Context, interval time.Duration) iter.Seq[time.Time] {
 			}
 		}
 	}
+}
+
+// Watch calls check once in each interval, and returns a context that ends with the first error of that, as its cause. The function
+// stop ends the context too, and returns once check is no longer running.
+func Watch(ctx context.Context, interval time.Duration, check func(context.Context) error) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for Sleep(ctx, interval) {
+			if err := check(ctx); err != nil {
+				cancel(err)
+				return
+			}
+		}
+	})
+	return ctx, func() { cancel(nil); watching.Wait() }
 }

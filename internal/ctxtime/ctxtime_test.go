@@ -2,6 +2,7 @@ package ctxtime
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -31,6 +32,42 @@ func TestTickEndsWithItsContextOrItsLoop(t *testing.T) {
 		}
 		for range Tick(t.Context(), time.Second) {
 			break
+		}
+	})
+}
+
+func TestWatchEndsItsContextWithTheFirstError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		checks := 0
+		ctx, stop := Watch(t.Context(), time.Second, func(context.Context) error {
+			if checks++; checks == 3 {
+				return ErrStalled
+			}
+			return nil
+		})
+		<-ctx.Done()
+		stop()
+		if !errors.Is(context.Cause(ctx), ErrStalled) || time.Since(began) != 3*time.Second {
+			t.Errorf("the context ended with %v after %v", context.Cause(ctx), time.Since(began))
+		}
+	})
+}
+
+func TestStoppingAWatchWaitsForItsCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		running := false
+		_, stop := Watch(t.Context(), time.Second, func(ctx context.Context) error {
+			running = true
+			<-ctx.Done()
+			time.Sleep(time.Second)
+			running = false
+			return nil
+		})
+		time.Sleep(2 * time.Second)
+		stop()
+		if running {
+			t.Error("the check is still running")
 		}
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -186,17 +185,13 @@ func (d *Donor) Close() error {
 // up on the rest when it has been unable to delete anything for as long as patience. It keeps the slices that another
 // swarm still needs. It fails if an imported file has a slice that nobody else has, or if the drive with the slices goes.
 func (d *Donor) Leave(ctx context.Context, patience time.Duration, terms donor.Terms) error {
-	var watching sync.WaitGroup
-	defer watching.Wait()
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	watching.Go(func() {
-		for ctxtime.Sleep(ctx, maxLeavePoll) {
-			if err := CheckDrive(d.cfg.DataDir); err != nil {
-				stop(fmt.Errorf("%w. It may still hold last copies, so run `kestrel leave` again once it is back", err))
-			}
+	ctx, stop := ctxtime.Watch(ctx, maxLeavePoll, func(context.Context) error {
+		if err := CheckDrive(d.cfg.DataDir); err != nil {
+			return fmt.Errorf("%w. It may still hold last copies, so run `kestrel leave` again once it is back", err)
 		}
+		return nil
 	})
+	defer stop()
 	d.donor.RefuseOrders()
 	d.lent.awaitAll(ctx) // A tracker releases a donor only once, by what it has reported until then.
 	d.donor.Resign()

@@ -68,27 +68,12 @@ func (r resolver) superseded(c choice) bool {
 // commit that returns nil, it no longer can.
 func untilSuperseded(ctx context.Context, superseded func() bool) (_ context.Context, commit func() error, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	watching, stopWatching := context.WithCancel(ctx)
-	done := make(chan struct{})
-	check := func() {
+	check := func(context.Context) error {
 		if superseded() {
 			cancel(errSuperseded)
 		}
-	}
-	go func() {
-		defer close(done)
-		for ctxtime.Sleep(watching, supersededPoll) {
-			check()
-		}
-	}()
-	commit = func() error {
-		stopWatching()
-		<-done
-		check()
 		return context.Cause(ctx)
 	}
-	return ctx, commit, func() {
-		cancel(nil)
-		<-done
-	}
+	_, unwatch := ctxtime.Watch(ctx, supersededPoll, check)
+	return ctx, func() error { unwatch(); return check(ctx) }, func() { cancel(nil); unwatch() }
 }

@@ -288,16 +288,14 @@ func (d *Donor) putBack(candidates []audit.Sample) {
 // If slow is true, the errand's stopAfter has cut it short.
 func (d *Donor) tryAnchor(ctx context.Context, e errand) (settled, slow bool) {
 	w := &d.way
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	go func() { // An eviction may free the room meanwhile, and the fetches must not wait for this anchor then.
-		defer stop()
-		for ctxtime.Sleep(ctx, firstPatience/4) {
-			if d.lackingBytes() <= 0 {
-				return
-			}
+	// An eviction may free the room meanwhile, and the fetches must not wait for this anchor then.
+	ctx, stop := ctxtime.Watch(ctx, firstPatience/4, func(context.Context) error {
+		if d.lackingBytes() <= 0 {
+			return context.Canceled
 		}
-	}()
+		return nil
+	})
+	defer stop()
 	fails := func(patience time.Duration) bool {
 		began := time.Now()
 		provedAny, err := d.deleteProved(ctx, e, retain.MakeWay, patience)

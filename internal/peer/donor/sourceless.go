@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -23,28 +22,25 @@ var errNoSource = errors.New("nobody has a slice that was ordered, and the room 
 // fetchWhileSourced is like Fetcher.Fetch, but gives up early if the donor is full, nothing arrives, and a slice has no source.
 // It also gives up if the donor is over its cap.
 func (d *Donor) fetchWhileSourced(ctx context.Context, class wire.Class, refs []manifest.Ref) error {
-	var watching sync.WaitGroup
-	defer watching.Wait()
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
 	sourcesOf := func(ctx context.Context, refs []manifest.Ref) ([][]wire.Source, error) {
 		return d.cfg.Trackers.Lookup(ctx, refs, class) // Unlike Holders, this names chatters too.
 	}
-	watching.Go(func() {
-		for chunks := d.chunksOf(refs); ctxtime.Sleep(ctx, sourceCheckEvery); {
-			if d.overCap() { // The owner has lowered the cap.
-				stop(store.ErrFull)
-			}
-			before := chunks
-			chunks = d.chunksOf(refs)
-			inTheWay := chunks == before && d.isFull(d.cfg.Metadata.Catalog())
-			// Holders is asked too, because Lookup gives remembered peers in place of a tracker's answer.
-			lost := inTheWay && d.sourcelessShare(ctx, refs, d.cfg.Trackers.Holders) > 0
-			if lost && d.sourcelessShare(ctx, refs, sourcesOf) > 0 {
-				stop(errNoSource)
-			}
+	chunks := d.chunksOf(refs)
+	ctx, stop := ctxtime.Watch(ctx, sourceCheckEvery, func(ctx context.Context) error {
+		if d.overCap() { // The owner has lowered the cap.
+			return store.ErrFull
 		}
+		before := chunks
+		chunks = d.chunksOf(refs)
+		inTheWay := chunks == before && d.isFull(d.cfg.Metadata.Catalog())
+		// Holders is asked too, because Lookup gives remembered peers in place of a tracker's answer.
+		lost := inTheWay && d.sourcelessShare(ctx, refs, d.cfg.Trackers.Holders) > 0
+		if lost && d.sourcelessShare(ctx, refs, sourcesOf) > 0 {
+			return errNoSource
+		}
+		return nil
 	})
+	defer stop()
 	return d.cfg.Fetcher.Fetch(ctx, class, refs...)
 }
 
