@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -42,7 +41,9 @@ type forcing struct {
 	refused    map[manifest.Hash]bool
 	flawed     map[manifest.ModelID]bool
 	settlement retain.Settlement
-	unmark     func()
+	// ordered is the memory that each call of orderBy uses again.
+	ordered []retain.Candidate
+	unmark  func()
 }
 
 // Force deletes slices until the donor is within a disk cap that has just been set, even if they are the swarm's last copies. Those
@@ -51,8 +52,7 @@ func (d *Donor) Force(ctx context.Context, capBytes int64) error {
 	d.forcing.Add(1)
 	defer d.forcing.Add(-1)
 	d.sacrificed.Store(0)
-	var watching sync.WaitGroup
-	defer watching.Wait()
+
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	f := &forcing{
@@ -61,11 +61,9 @@ func (d *Donor) Force(ctx context.Context, capBytes int64) error {
 	}
 	defer f.mark(nil)
 	if f.due(ctx) {
-		watching.Go(func() { // Even a short pause cuts off the answers that are on their way.
-			for ctxtime.Sleep(ctx, forceWatchEvery) {
-				f.due(ctx)
-			}
-		})
+		// Even a short pause cuts off the answers that are on their way.
+		_, unwatch := ctxtime.Watch(ctx, forceWatchEvery, func(ctx context.Context) error { f.due(ctx); return nil })
+		defer unwatch()
 		f.mark(d.cfg.Store.List())
 		f.makeWayBriefly(ctx)
 		f.explore(ctx)
@@ -102,7 +100,7 @@ func (f *forcing) explore(ctx context.Context) {
 			return false
 		}
 		premature = d.trackerIsCatchingUp()
-		f.found.take(ctx, slices.Collect(d.cfg.Store.AllWithQuarantined), patience)
+		f.found.take(ctx, append(d.cfg.Store.List(), d.cfg.Store.Quarantine.List()...), patience)
 		premature = premature || d.trackerIsCatchingUp()
 		f.deleteSafely(ctx, patience)
 		return premature
@@ -145,22 +143,31 @@ func (f *forcing) mark(hashes []manifest.Hash) {
 	f.unmark = f.donor.cfg.Trackers.Deleting(hashes...)
 }
 
-// order returns the surveyed slices that still have files of the donor's own, in the order in which they are to go.
-func (f *forcing) order() (order []retain.Candidate) {
-	files := f.donor.cfg.Store
-	sourcesOf := func(h holding) retain.Sources {
-		sources := f.found.sources(h)
-		sources.Probable = sources.Probable && !f.flawed[h.Ref.Model]
-		sources.Presumed = sources.Presumed && !f.refused[h.Slice.Hash]
-		return f.settlement.Discount(h.Slice.Hash, sources)
-	}
-	for _, h := range f.donor.inOrder(f.found.held, sourcesOf) {
-		sound := files.Has(h.Slice.Hash) && !files.Imports.Linked(h.Slice.Hash)
-		if sound || files.Quarantine.Has(h.Slice.Hash) {
-			order = append(order, retain.Candidate{Slice: h.Slice, Place: h.place})
+// order is orderBy, for all that has been heard and refused so far.
+func (f *forcing) order() []retain.Candidate {
+	return f.orderBy(func(hash manifest.Hash, version manifest.ModelID, sources retain.Sources) retain.Sources {
+		sources.Probable = sources.Probable && !f.flawed[version]
+		sources.Presumed = sources.Presumed && !f.refused[hash]
+		return f.settlement.Discount(hash, sources)
+	})
+}
+
+// orderBy returns the surveyed slices that still have files of the donor's own, in the order in which they are to go, once adjust has
+// changed their sources. It overwrites its last result.
+func (f *forcing) orderBy(adjust func(manifest.Hash, manifest.ModelID, retain.Sources) retain.Sources) []retain.Candidate {
+	d := f.donor
+	files := d.cfg.Store
+	now := d.situation()
+	f.ordered = slices.Grow(f.ordered[:0], len(f.found.hashes))
+	for i, hash := range f.found.hashes {
+		if sound := files.Has(hash) && !files.Imports.Linked(hash); sound || files.Quarantine.Has(hash) {
+			s := f.found.sample(i)
+			sources := adjust(hash, s.Ref.Model, f.found.sources(i, s.Ref.Model))
+			f.ordered = append(f.ordered, retain.Candidate{Slice: s.Slice, Place: now.Place(d.about(hash), sources)})
 		}
 	}
-	return order
+	slices.SortFunc(f.ordered, func(a, b retain.Candidate) int { return a.Place.Compare(b.Place) })
+	return f.ordered
 }
 
 // delete deletes some slices in turn, for as long as that is due.
@@ -190,13 +197,9 @@ func (d *Donor) forcedBytes() int64 { return d.cfg.Store.Room.FinishedExcessByte
 func (f *forcing) deleteSafely(ctx context.Context, patience time.Duration) {
 	d := f.donor
 	found := f.found
-	sure := make(map[manifest.Hash]bool)
-	for _, h := range d.inOrder(found.held, found.sources) {
-		sure[h.Slice.Hash] = h.place.Safe()
-	}
-	hopeful := d.inOrder(found.held, func(h holding) retain.Sources {
-		sources := found.sources(h)
-		_, sources.Anchored = found.originOf(h)
+	now := d.situation()
+	hopeful := f.orderBy(func(_ manifest.Hash, _ manifest.ModelID, sources retain.Sources) retain.Sources {
+		sources.Anchored = sources.Probable
 		return sources
 	})
 	proving, cancel := context.WithTimeout(ctx, patience)
@@ -204,19 +207,21 @@ func (f *forcing) deleteSafely(ctx context.Context, patience time.Duration) {
 	for batch := range slices.Chunk(hopeful, wire.MaxHashedSpots) {
 		var plan []retain.Deletion
 		var needNoProof []retain.Candidate
-		for _, h := range batch {
-			if sure[h.Slice.Hash] {
-				needNoProof = append(needNoProof, retain.Candidate{Slice: h.Slice, Place: h.place})
-			} else if origin, _ := found.originOf(h); h.place.Safe() && proving.Err() == nil {
-				plan = append(plan, retain.Deletion{Ref: h.Ref, Slice: h.Slice, Anchors: []retain.Anchor{origin}})
+		for _, c := range batch {
+			i, _ := found.position(c.Slice.Hash)
+			ref := found.sample(i).Ref
+			if now.Place(d.about(c.Slice.Hash), found.sources(i, ref.Model)).Safe() {
+				needNoProof = append(needNoProof, c)
+			} else if origin, _ := found.originOf(i, ref.Model); c.Place.Safe() && proving.Err() == nil {
+				plan = append(plan, retain.Deletion{Ref: ref, Slice: c.Slice, Anchors: []retain.Anchor{origin}})
 			}
 		}
 		for _, e := range errandsOf(plan) {
 			e.refuses = func(hash manifest.Hash) { f.refused[hash] = true }
 			_, _ = d.deleteProved(proving, e, retain.Force, witnessTimeout) // What is not proved goes later, if it must.
 		}
-		for _, h := range batch {
-			f.flawed[h.Ref.Model] = f.flawed[h.Ref.Model] || f.refused[h.Slice.Hash]
+		for _, deletion := range plan {
+			f.flawed[deletion.Ref.Model] = f.flawed[deletion.Ref.Model] || f.refused[deletion.Slice.Hash]
 		}
 		f.delete(ctx, needNoProof)
 	}

@@ -35,14 +35,23 @@ type inventory struct {
 	stale []uint32
 }
 
-// A roster holds the donors that are to be asked for their inventories of each version.
-type roster map[*manifest.Manifest]map[wire.PeerID]wire.Peer
+// A roster holds the donors that are to be asked for their inventories of each version. Any seed in it is passed over.
+type roster map[manifest.ModelID]map[wire.PeerID]wire.Peer
 
-func (r roster) add(m *manifest.Manifest, peer wire.Peer) {
-	if r[m] == nil {
-		r[m] = make(map[wire.PeerID]wire.Peer)
+func (r roster) add(version manifest.ModelID, holders ...wire.Source) {
+	if r[version] == nil {
+		r[version] = make(map[wire.PeerID]wire.Peer)
 	}
-	r[m][peer.ID] = peer
+	for _, h := range holders {
+		r[version][h.ID] = h.Peer
+	}
+}
+
+func (r roster) merge(other roster) {
+	for version, peers := range other {
+		r.add(version)
+		maps.Copy(r[version], peers)
+	}
 }
 
 // retiredInventories asks the donors that may keep some retired slices. Each lookup may take as long as patience, and so may all
@@ -51,28 +60,31 @@ func (d *Donor) retiredInventories(ctx context.Context, hashes []manifest.Hash, 
 	return d.askInventories(ctx, d.retiredRoster(ctx, hashes, patience), patience)
 }
 
+// retiredRoster returns the donors that may have some retired slices. One lookup for each version names nearly all who have many.
 func (d *Donor) retiredRoster(ctx context.Context, hashes []manifest.Hash, patience time.Duration) roster {
 	possible := make(roster)
 	for _, r := range d.cfg.Metadata.Retired() {
-		possible[r.Manifest] = d.possibleDonors(ctx, r.Manifest, hashes, patience)
+		var refs []manifest.Ref
+		for _, hash := range hashes {
+			refs = append(refs, r.Refs(hash)...)
+		}
+		lookup, cancel := context.WithTimeout(ctx, patience)
+		lists, _ := d.cfg.Trackers.PossibleHolders(lookup, shuffled(refs)[:min(len(refs), wire.MaxLookupRefs)]) // With no answer, nobody is asked.
+		cancel()
+		possible.add(r.ID(), slices.Concat(lists...)...)
 	}
 	return possible
 }
 
 // keepersOf returns the donors that keep each of some slices, by their inventories.
 func keepersOf(hashes []manifest.Hash, inventories []inventory) map[manifest.Hash][]wire.Source {
-	return listersOf(hashes, inventories, func(inv inventory) []uint32 { return inv.indexes })
-}
-
-// listersOf returns the donors that have each of some slices in one of their inventories' lists.
-func listersOf(hashes []manifest.Hash, inventories []inventory, list func(inventory) []uint32) map[manifest.Hash][]wire.Source {
 	keepers := make(map[manifest.Hash][]wire.Source, len(hashes))
 	for _, hash := range hashes {
 		keepers[hash] = nil
 	}
 	for _, inv := range inventories {
 		isPeer := func(s wire.Source) bool { return s.ID == inv.peer.ID }
-		for _, i := range list(inv) {
+		for _, i := range inv.indexes {
 			hash := inv.model.Slice(int(i)).Hash
 			if known, wanted := keepers[hash]; wanted && !slices.ContainsFunc(known, isPeer) {
 				keepers[hash] = append(known, wire.Source{Peer: inv.peer})
@@ -99,43 +111,27 @@ func (d *Donor) meetHolders(ctx context.Context) {
 			}
 			break
 		}
-		lookUpBriefly(ctx, samples, witnessTimeout, d.cfg.Trackers.AnyHolders)
+		lookup, cancel := context.WithTimeout(ctx, witnessTimeout)
+		lookUp(lookup, samples, d.cfg.Trackers.AnyHolders)
+		cancel()
 	}
 }
 
 // askRemembered takes the place of lookUp while no tracker answers. The holders are the remembered donors that say that they keep a
 // slice, and the remembered seeds.
 func (d *Donor) askRemembered(ctx context.Context, samples []audit.Sample, patience time.Duration) (held []holding) {
-	held = d.amongRemembered(samples)
 	possible := make(roster)
-	d.enlist(possible, held)
+	remembered := d.cfg.Trackers.Remembered()
+	for _, s := range samples {
+		held = append(held, holding{Sample: s})
+		possible.add(s.Ref.Model, remembered...)
+	}
 	keepers := keepersOf(hashesOf(held), d.askInventories(ctx, possible, patience))
 	seeds := d.rememberedSeeds()
 	for i, h := range held {
 		held[i].holders = slices.Concat(keepers[h.Slice.Hash], seeds)
 	}
 	return held
-}
-
-// amongRemembered returns holdings that name every remembered peer as a holder.
-func (d *Donor) amongRemembered(samples []audit.Sample) (held []holding) {
-	remembered := d.cfg.Trackers.Remembered()
-	for _, s := range samples {
-		held = append(held, holding{Sample: s, holders: remembered})
-	}
-	return held
-}
-
-// enlist adds to a roster the donors among the holders of some slices.
-func (d *Donor) enlist(r roster, held []holding) {
-	for _, m := range d.cfg.Metadata.All() {
-		for _, h := range held {
-			for i := 0; h.Ref.Model == m.ID() && i < len(h.holders); i++ {
-				r.add(m, h.holders[i].Peer)
-			}
-		}
-		maps.DeleteFunc(r[m], func(id wire.PeerID, _ wire.Peer) bool { return d.isSeed(id) })
-	}
 }
 
 // askInventories returns the inventories of those of some donors that answer in time. One that is leaving does not.
@@ -145,8 +141,11 @@ func (d *Donor) askInventories(ctx context.Context, possible roster, patience ti
 	var mu sync.Mutex
 	var asking errgroup.Group
 	asking.SetLimit(inventoriesAtOnce)
-	for m, peers := range possible {
-		for _, peer := range peers {
+	for _, m := range d.cfg.Metadata.All() {
+		for _, peer := range possible[m.ID()] {
+			if d.isSeed(peer.ID) {
+				continue
+			}
 			asking.Go(func() error {
 				inv, err := d.askInventory(ctx, peer, m)
 				for errors.Is(err, audit.ErrBusy) && patience > inventoryPatience && ctxtime.Sleep(ctx, excusePause) {
@@ -174,22 +173,4 @@ func (d *Donor) askInventory(ctx context.Context, peer wire.Peer, m *manifest.Ma
 		inv.uncounted = said.Kept
 	}
 	return inv, err
-}
-
-// possibleDonors returns the donors that may have those of some slices that are m's. One lookup names nearly all who have many.
-func (d *Donor) possibleDonors(ctx context.Context, m *manifest.Manifest, hashes []manifest.Hash, patience time.Duration) map[wire.PeerID]wire.Peer {
-	var refs []manifest.Ref
-	for _, hash := range hashes {
-		refs = append(refs, m.Refs(hash)...)
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	lists, _ := d.cfg.Trackers.PossibleHolders(ctx, shuffled(refs)[:min(len(refs), wire.MaxLookupRefs)]) // With no answer, nobody is asked.
-	donors := make(map[wire.PeerID]wire.Peer)
-	for _, s := range slices.Concat(lists...) {
-		if !d.isSeed(s.ID) {
-			donors[s.ID] = s.Peer
-		}
-	}
-	return donors
 }

@@ -1,8 +1,10 @@
 package donor
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -20,15 +22,17 @@ const originSamples = 3
 // A survey is what a donor can learn in seconds of the other copies of many slices, when there is no time to have each proved.
 type survey struct {
 	donor *Donor
-	held  []holding
-	// onSeed has each slice that a tracker has answered for, and says whether it knows of a seed that has it.
-	onSeed map[manifest.Hash]bool
+	// hashes lists the slices in ascending order. The other lists refer to a slice by its position there, since a large donor has too
+	// little memory for more.
+	hashes []manifest.Hash
+	// tracked says what a tracker has said of each.
+	tracked []trackersWord
 	// asked holds every donor that has been asked for its inventory, and answered those that gave it the last time.
 	asked, answered roster
 	// inventories holds the latest that each donor has given.
 	inventories []inventory
-	// uncounted, undecided and stale hold, for each slice, the donors whose inventories have it in the list of that name.
-	uncounted, undecided, stale map[manifest.Hash][]wire.Source
+	// kept, uncounted, undecided and stale hold what the lists of those names in the inventories say of the slices.
+	kept, uncounted, undecided, stale []mention
 	// reported holds the slices that a tracker says an unenrolled donor has, which has given no inventory.
 	reported map[manifest.Hash]bool
 	// origins holds, for each version, a seed or web server that has just proved one of its slices. A tracker also names a seed that has
@@ -38,23 +42,45 @@ type survey struct {
 	refused, unheard map[manifest.ModelID]bool
 }
 
+// A trackersWord says whether a tracker has answered for a slice, and knows of a seed that has it.
+type trackersWord struct{ answered, onSeed bool }
+
+// A mention says that a slice is in a list of one of survey.inventories. Lists of them are sorted by slice.
+type mention struct{ slice, inventory int32 }
+
 func (d *Donor) newSurvey() *survey { return &survey{donor: d, asked: make(roster)} }
 
 // take asks donors and origins about some slices. Each answer may take as long as patience.
 func (s *survey) take(ctx context.Context, hashes []manifest.Hash, patience time.Duration) {
+	s.choose(hashes)
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	asking.Go(func() { s.askOrigins(ctx, hashes, patience) })
-	s.askDonors(ctx, hashes, patience)
+	asking.Go(func() { s.askOrigins(ctx, patience) })
+	s.askDonors(ctx, patience)
+}
+
+// choose sets the slices that are to be asked about, and takes over their list.
+func (s *survey) choose(hashes []manifest.Hash) {
+	slices.SortFunc(hashes, compareHashes)
+	s.hashes = slices.Compact(hashes)
+	s.tracked = make([]trackersWord, len(s.hashes))
+}
+
+func compareHashes(a, b manifest.Hash) int { return bytes.Compare(a[:], b[:]) }
+
+// sample returns the first of a slice's samples, or one that has only its hash.
+func (s *survey) sample(i int) audit.Sample {
+	return append(s.donor.samplesOf(s.hashes[i]), audit.Sample{Slice: manifest.Slice{Hash: s.hashes[i]}})[0]
+}
+
+// position returns where a slice is in s.hashes, if it is there.
+func (s *survey) position(hash manifest.Hash) (int, bool) {
+	return slices.BinarySearchFunc(s.hashes, hash, compareHashes)
 }
 
 // ask returns the inventories of those of some donors that answer in time, and notes all of them for askAgain.
 func (s *survey) ask(ctx context.Context, donors roster, patience time.Duration) []inventory {
-	for m, peers := range donors {
-		for _, peer := range peers {
-			s.asked.add(m, peer)
-		}
-	}
+	s.asked.merge(donors)
 	return s.donor.askInventories(ctx, donors, patience)
 }
 
@@ -67,7 +93,7 @@ func (s *survey) askAgain(ctx context.Context) {
 	for m, peers := range s.asked {
 		for id, peer := range peers {
 			if _, answered := s.answered[m][id]; !answered {
-				silent.add(m, peer)
+				silent.add(m, wire.Source{Peer: peer})
 			}
 		}
 	}
@@ -78,32 +104,33 @@ func (s *survey) askAgain(ctx context.Context) {
 // askUnenrolled returns the inventories of donors that have not been asked yet. Only an ordinary lookup names those that enrolment
 // leaves out. Their copies matter even beside an enrolled donor's, since that one may be forced next. It fills in reported.
 func (s *survey) askUnenrolled(ctx context.Context, asked roster, patience time.Duration) []inventory {
-	d := s.donor
-	var samples []audit.Sample
-	for _, h := range s.held {
-		if _, lookedUp := s.onSeed[h.Slice.Hash]; lookedUp {
-			samples = append(samples, h.Sample)
-		}
-	}
-	named := lookUpBriefly(ctx, samples, patience, d.cfg.Trackers.AnyHolders)
 	settled := make(map[wire.PeerID]bool)
 	for _, donors := range asked {
 		for id := range donors {
 			settled[id] = true
 		}
 	}
-	for i, h := range named {
-		named[i].holders = slices.DeleteFunc(h.holders, func(h wire.Source) bool { return settled[h.ID] || d.isSeed(h.ID) })
-	}
 	others := make(roster)
-	d.enlist(others, named)
+	named := make(map[wire.PeerID][]int)
+	s.lookUp(ctx, func(i int) bool { return s.tracked[i].answered }, patience, s.donor.cfg.Trackers.AnyHolders, func(i int, h holding) {
+		for _, holder := range h.holders {
+			if !settled[holder.ID] && !s.donor.isSeed(holder.ID) {
+				others.add(h.Ref.Model, holder)
+				if holder.Whole {
+					named[holder.ID] = append(named[holder.ID], i)
+				}
+			}
+		}
+	})
 	inventories := s.ask(ctx, others, patience)
 	for _, inv := range inventories {
-		settled[inv.peer.ID] = true
+		delete(named, inv.peer.ID)
 	}
 	s.reported = make(map[manifest.Hash]bool)
-	for _, h := range named {
-		s.reported[h.Slice.Hash] = slices.ContainsFunc(h.holders, func(h wire.Source) bool { return h.Whole && !settled[h.ID] })
+	for _, positions := range named {
+		for _, i := range positions {
+			s.reported[s.hashes[i]] = true
+		}
 	}
 	return inventories
 }
@@ -113,61 +140,77 @@ func (s *survey) askUnenrolled(ctx context.Context, asked roster, patience time.
 func (s *survey) hear(inventories []inventory) {
 	s.answered = make(roster)
 	for _, inv := range inventories {
-		s.answered.add(inv.model, inv.peer)
+		s.answered.add(inv.model.ID(), wire.Source{Peer: inv.peer})
 	}
 	for _, old := range s.inventories {
-		if _, answered := s.answered[old.model][old.peer.ID]; !answered {
+		if _, answered := s.answered[old.model.ID()][old.peer.ID]; !answered {
 			stale := slices.Concat(old.indexes, old.uncounted, old.stale)
 			inventories = append(inventories, inventory{peer: old.peer, model: old.model, undecided: old.undecided, stale: stale})
 		}
 	}
 	s.inventories = inventories
-	hashes := hashesOf(s.held)
-	keepers := keepersOf(hashes, inventories)
-	for i, hash := range hashes {
-		s.held[i].holders = keepers[hash]
+	s.kept = s.mentions(func(inv inventory) []uint32 { return inv.indexes })
+	s.uncounted = s.mentions(func(inv inventory) []uint32 { return inv.uncounted })
+	s.undecided = s.mentions(func(inv inventory) []uint32 { return inv.undecided })
+	s.stale = s.mentions(func(inv inventory) []uint32 { return inv.stale })
+}
+
+// mentions returns what one of the lists in each inventory says of the slices.
+func (s *survey) mentions(list func(inventory) []uint32) (all []mention) {
+	for n, inv := range s.inventories {
+		for _, index := range list(inv) {
+			if i, wanted := s.position(inv.model.Slice(int(index)).Hash); wanted {
+				all = append(all, mention{int32(i), int32(n)})
+			}
+		}
 	}
-	s.uncounted = listersOf(hashes, inventories, func(inv inventory) []uint32 { return inv.uncounted })
-	s.undecided = listersOf(hashes, inventories, func(inv inventory) []uint32 { return inv.undecided })
-	s.stale = listersOf(hashes, inventories, func(inv inventory) []uint32 { return inv.stale })
+	slices.SortFunc(all, func(a, b mention) int { return int(a.slice - b.slice) })
+	return all
+}
+
+// donorsIn returns the donors that some mentions name for a slice.
+func (s *survey) donorsIn(mentions []mention, i int) (donors []wire.PeerID) {
+	at, _ := slices.BinarySearchFunc(mentions, i, func(m mention, i int) int { return int(m.slice) - i })
+	for ; at < len(mentions) && int(mentions[at].slice) == i; at++ {
+		if id := s.inventories[mentions[at].inventory].peer.ID; !slices.Contains(donors, id) {
+			donors = append(donors, id)
+		}
+	}
+	return donors
 }
 
 // askDonors fills in everything that does not concern origins.
-func (s *survey) askDonors(ctx context.Context, hashes []manifest.Hash, patience time.Duration) {
+func (s *survey) askDonors(ctx context.Context, patience time.Duration) {
 	d := s.donor
-	var listed, unlisted []audit.Sample
-	var unlistedHashes []manifest.Hash
-	for _, hash := range hashes {
-		sample := append(d.samplesOf(hash), audit.Sample{Slice: manifest.Slice{Hash: hash}})[0]
-		if d.about(hash).Listed {
-			listed = append(listed, sample)
-		} else {
-			unlisted = append(unlisted, sample)
-			unlistedHashes = append(unlistedHashes, hash)
+	listed := make([]bool, len(s.hashes))
+	var unlisted []manifest.Hash
+	for i, hash := range s.hashes {
+		if listed[i] = d.about(hash).Listed; !listed[i] {
+			unlisted = append(unlisted, hash)
 		}
-	}
-	s.onSeed = make(map[manifest.Hash]bool)
-	s.held = lookUpBriefly(ctx, listed, patience, d.cfg.Trackers.Holders)
-	unanswered := listed[len(s.held):]
-	for _, h := range s.held {
-		s.onSeed[h.Slice.Hash] = len(d.donorsAmong(h.holders)) < len(h.holders)
 	}
 	asked := make(roster)
-	// The tracker may have gone before the donor has noticed.
-	if answers := len(s.held) > 0 || len(listed) == 0; answers && d.cfg.Trackers.Led() {
-		asked = d.retiredRoster(ctx, unlistedHashes, patience)
-		if len(listed) == 0 { // Nothing has shown that the tracker answers.
-			d.enlist(asked, d.amongRemembered(unlisted))
-		}
-		for _, sample := range unlisted {
-			s.held = append(s.held, holding{Sample: sample})
-			s.onSeed[sample.Slice.Hash] = false
-		}
-	} else {
-		unanswered = append(unanswered, unlisted...)
+	s.lookUp(ctx, func(i int) bool { return listed[i] }, patience, d.cfg.Trackers.Holders, func(i int, h holding) {
+		s.tracked[i] = trackersWord{answered: true, onSeed: len(d.donorsAmong(h.holders)) < len(h.holders)}
+		asked.add(h.Ref.Model, h.holders...)
+	})
+	// The tracker may have gone before the donor has noticed. Only an answer shows that it has not.
+	hasAnswered := len(asked) > 0
+	guesses := (hasAnswered || len(unlisted) == len(s.hashes)) && d.cfg.Trackers.Led()
+	if guesses {
+		asked.merge(d.retiredRoster(ctx, unlisted, patience))
 	}
-	s.held = append(s.held, d.amongRemembered(unanswered)...)
-	d.enlist(asked, s.held)
+	unanswered := make(map[manifest.ModelID]bool)
+	for i := range s.hashes {
+		guessed := guesses && !listed[i]
+		if !s.tracked[i].answered && !(guessed && hasAnswered) {
+			unanswered[s.sample(i).Ref.Model] = true
+		}
+		s.tracked[i].answered = s.tracked[i].answered || guessed
+	}
+	for version := range unanswered {
+		asked.add(version, d.cfg.Trackers.Remembered()...)
+	}
 	inventories := s.ask(ctx, asked, patience)
 	if d.cfg.Metadata.Catalog().Enrols() && d.cfg.Trackers.Led() {
 		inventories = append(inventories, s.askUnenrolled(ctx, asked, patience)...)
@@ -176,12 +219,14 @@ func (s *survey) askDonors(ctx context.Context, hashes []manifest.Hash, patience
 }
 
 // askOrigins fills in origins, refused and unheard.
-func (s *survey) askOrigins(ctx context.Context, hashes []manifest.Hash, patience time.Duration) {
+func (s *survey) askOrigins(ctx context.Context, patience time.Duration) {
 	d := s.donor
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	samples := make(map[manifest.ModelID][]audit.Sample)
-	for _, hash := range hashes {
+	start := rand.N(len(s.hashes) + 1) // A second try asks for other slices.
+	for n := range s.hashes {
+		hash := s.hashes[(start+n)%len(s.hashes)]
 		ofSlice := d.samplesOf(hash)
 		if len(ofSlice) == 0 {
 			continue
@@ -216,36 +261,43 @@ func (s *survey) askOrigins(ctx context.Context, hashes []manifest.Hash, patienc
 }
 
 // originOf returns an origin that probably has a slice, since it has proved another of that version and no tracker denies it.
-func (s *survey) originOf(h holding) (_ retain.Anchor, found bool) {
-	origin, found := s.origins[h.Ref.Model]
-	seeded, answered := s.onSeed[h.Slice.Hash]
-	denied := answered && !seeded && !origin.OnWeb() && s.donor.about(h.Slice.Hash).Listed
+func (s *survey) originOf(i int, version manifest.ModelID) (_ retain.Anchor, found bool) {
+	origin, found := s.origins[version]
+	denied := s.tracked[i] == trackersWord{answered: true} && !origin.OnWeb() && s.donor.about(s.hashes[i]).Listed
 	return origin, found && !denied
 }
 
 // sources returns what is known of a slice's other copies.
-func (s *survey) sources(h holding) retain.Sources {
-	_, answered := s.onSeed[h.Slice.Hash]
-	sources := s.donor.sourcesIfProved(h)
-	sources.Anchored = false
-	sources.Reported = s.reported[h.Slice.Hash] || len(s.uncounted[h.Slice.Hash]) > 0
-	sources.Silent = len(s.stale[h.Slice.Hash]) > 0
-	sources.Undecided = s.donor.donorsAmong(s.undecided[h.Slice.Hash])
-	_, sources.Probable = s.originOf(h)
-	sources.Presumed = sources.Probable || s.unheard[h.Ref.Model] || (!answered && !s.refused[h.Ref.Model])
-	return sources
+func (s *survey) sources(i int, version manifest.ModelID) retain.Sources {
+	_, probable := s.originOf(i, version)
+	return retain.Sources{
+		Doubled:   s.donor.cfg.Store.Imports.Imported(s.hashes[i]),
+		Probable:  probable,
+		Donors:    s.donorsIn(s.kept, i),
+		Reported:  s.reported[s.hashes[i]] || len(s.donorsIn(s.uncounted, i)) > 0,
+		Silent:    len(s.donorsIn(s.stale, i)) > 0,
+		Undecided: s.donorsIn(s.undecided, i),
+		Presumed:  probable || s.unheard[version] || (!s.tracked[i].answered && !s.refused[version]),
+	}
 }
 
-// lookUpBriefly is like lookUp, but goes on only for as long as the trackers answer promptly.
-func lookUpBriefly(ctx context.Context, samples []audit.Sample, patience time.Duration, holders holdersFunc) (held []holding) {
-	for batch := range slices.Chunk(samples, wire.MaxLookupRefs) {
+// lookUp calls visit with the holders of each wanted slice, for as long as the trackers answer promptly.
+func (s *survey) lookUp(ctx context.Context, wanted func(i int) bool, patience time.Duration, holders holdersFunc, visit func(int, holding)) {
+	for next, prompt := 0, true; prompt && next < len(s.hashes); {
+		var positions []int
+		var samples []audit.Sample
+		for ; next < len(s.hashes) && len(samples) < wire.MaxLookupRefs; next++ {
+			if wanted(next) {
+				positions = append(positions, next)
+				samples = append(samples, s.sample(next))
+			}
+		}
 		lookup, cancel := context.WithTimeout(ctx, patience)
-		found := lookUp(lookup, batch, holders)
-		late := lookup.Err() != nil
+		found := lookUp(lookup, samples, holders)
+		prompt = lookup.Err() == nil && len(found) == len(samples)
 		cancel()
-		if held = append(held, found...); late || len(found) < len(batch) {
-			break
+		for n, h := range found {
+			visit(positions[n], h)
 		}
 	}
-	return held
 }

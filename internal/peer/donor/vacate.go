@@ -118,11 +118,12 @@ func (d *Donor) CheckImportsHandedOn(ctx context.Context) error {
 		return now.Judge(slice, retain.Expire).Waived()
 	})
 	found := d.newSurvey()
-	found.askDonors(ctx, wanted, forcePatience)
+	found.choose(wanted)
+	found.askDonors(ctx, forcePatience)
 	byVersion := make(map[manifest.ModelID][]audit.Sample)
-	for _, h := range found.held {
-		if len(d.donorsAmong(h.holders)) == 0 {
-			byVersion[h.Ref.Model] = append(byVersion[h.Ref.Model], h.Sample)
+	for i := range found.hashes {
+		if sample := found.sample(i); len(found.donorsIn(found.kept, i)) == 0 {
+			byVersion[sample.Ref.Model] = append(byVersion[sample.Ref.Model], sample)
 		}
 	}
 	last := 0

@@ -131,7 +131,7 @@ type Client struct {
 	// doubted counts the rescues that are being checked, or wait for that.
 	doubted int
 	// deleting counts, for each slice, the attempts to delete it that are under way.
-	deleting map[manifest.Hash]int
+	deleting map[shortHash]int32
 	// taken holds the slices that a donor is fetching on a tracker's orders.
 	taken refSet
 	// dropped lists the slices that the node has deleted lately, the oldest first.
@@ -162,7 +162,7 @@ func New(cfg Config) *Client {
 		clearances: make(chan clearance, maxWaitingOrders),
 		cleared:    make(chan []wire.Eviction),
 		book:       openAddressBook(cfg.PeersPath, isSeed),
-		deleting:   make(map[manifest.Hash]int),
+		deleting:   make(map[shortHash]int32),
 		searches:   searches{byRef: make(map[manifest.Ref]search)},
 		transfers:  make(map[wire.PeerID]transfer),
 

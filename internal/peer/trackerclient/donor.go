@@ -218,13 +218,14 @@ func (c *Client) SetStanding(standing wire.Standing) {
 // Deleting says that the donor may delete some slices on the strength of other copies. Until done is called, it is nobody's
 // witness for those slices. It must be called before the first witness is asked.
 func (c *Client) Deleting(hashes ...manifest.Hash) (done func()) {
-	count := func(change int) {
+	count := func(change int32) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for _, h := range hashes {
-			c.deleting[h] += change
-			if c.deleting[h] == 0 {
-				delete(c.deleting, h)
+			key := shortHash(h[:])
+			c.deleting[key] += change
+			if c.deleting[key] == 0 {
+				delete(c.deleting, key)
 			}
 		}
 	}
@@ -235,7 +236,7 @@ func (c *Client) Deleting(hashes ...manifest.Hash) (done func()) {
 func (c *Client) isDeleting(h manifest.Hash) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.deleting[h] > 0
+	return c.deleting[shortHash(h[:])] > 0
 }
 
 func (c *Client) checking() bool { return c.role == wire.Donor && c.Standing() == wire.Checking }

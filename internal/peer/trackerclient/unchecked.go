@@ -65,4 +65,4 @@ func (c *Client) isUnchecked(hash manifest.Hash) bool {
 }
 
 // A shortHash is the start of a hash. Those of a large donor take half as much memory as the whole ones.
-type shortHash [15]byte
+type shortHash [12]byte

@@ -1,7 +1,6 @@
 package retain
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -20,9 +19,12 @@ import (
 //
 // In each pass the donor calls Mark, asks the others afresh, and deletes what Spare returns. The zero value is ready for the first.
 type Settlement struct {
-	// unpromised holds those of the marked slices that have been marked all along.
-	marked, unpromised map[manifest.Hash]bool
+	// marks has the marked slices, and says of each whether it has been marked all along. It is nil before the first pass.
+	marks map[shortHash]bool
 }
+
+// A shortHash is the start of a hash. Those of a large donor take half as much memory as the whole ones.
+type shortHash [15]byte
 
 // A Candidate is a slice that has a file of the donor's own.
 type Candidate struct {
@@ -32,7 +34,7 @@ type Candidate struct {
 
 // Discount returns a slice's sources without the donors that may be relying on this one's promise.
 func (s *Settlement) Discount(hash manifest.Hash, sources Sources) Sources {
-	if s.marked != nil && !s.unpromised[hash] {
+	if s.marks != nil && !s.marks[shortHash(hash[:])] {
 		sources.Undecided = nil
 	}
 	return sources
@@ -41,32 +43,43 @@ func (s *Settlement) Discount(hash manifest.Hash, sources Sources) Sources {
 // Mark returns the slices that are to be marked during the next pass, given all that are left, in the order of deletion. If settled is
 // true no pass is needed, and the excess is to go in that order.
 func (s *Settlement) Mark(order []Candidate, excessBytes int64) (marks []manifest.Hash, settled bool) {
-	first := s.marked == nil
-	if first {
-		s.unpromised = setOf(order)
+	first := s.marks == nil
+	settled = !first
+	next := make(map[shortHash]bool)
+	// The first slices that make up the excess are marked, and so are as many of those that have never been promised.
+	unpromisedBytes := excessBytes
+	for _, c := range order {
+		key := shortHash(c.Slice.Hash[:])
+		allAlong, wasMarked := s.marks[key]
+		allAlong = (first || allAlong) && unpromisedBytes > 0
+		if allAlong {
+			unpromisedBytes -= int64(c.Slice.Bytes)
+		}
+		isMarked := allAlong || excessBytes > 0
+		if isMarked {
+			next[key] = allAlong
+		}
+		excessBytes -= int64(c.Slice.Bytes)
+		settled = settled && isMarked == wasMarked
 	}
-	before := setOf(among(order, s.marked))
-	s.unpromised = setOf(firstBytes(among(order, s.unpromised), excessBytes))
-	s.marked = setOf(firstBytes(order, excessBytes))
-	maps.Copy(s.marked, s.unpromised)
-	return slices.Collect(maps.Keys(s.marked)), !first && maps.Equal(s.marked, before)
+	s.marks = next
+	marks = make([]manifest.Hash, 0, len(next))
+	for _, c := range order {
+		if s.isMarked(c) {
+			marks = append(marks, c.Slice.Hash)
+		}
+	}
+	return marks, settled
 }
 
-// Spare returns the slices that may go on what others have said since the last marks were set.
+func (s *Settlement) isMarked(c Candidate) bool {
+	_, marked := s.marks[shortHash(c.Slice.Hash[:])]
+	return marked
+}
+
+// Spare returns the slices that may go on what others have said since the last marks were set. It overwrites order.
 func (s *Settlement) Spare(order []Candidate, excessBytes int64) []Candidate {
-	return slices.DeleteFunc(among(firstBytes(order, excessBytes), s.marked), func(c Candidate) bool { return !c.Place.spare() })
-}
-
-func setOf(candidates []Candidate) map[manifest.Hash]bool {
-	set := make(map[manifest.Hash]bool, len(candidates))
-	for _, c := range candidates {
-		set[c.Slice.Hash] = true
-	}
-	return set
-}
-
-func among(candidates []Candidate, set map[manifest.Hash]bool) []Candidate {
-	return slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return !set[c.Slice.Hash] })
+	return slices.DeleteFunc(firstBytes(order, excessBytes), func(c Candidate) bool { return !s.isMarked(c) || !c.Place.spare() })
 }
 
 // firstBytes returns as many of the first candidates as it takes to free some room.

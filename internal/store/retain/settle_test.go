@@ -58,10 +58,14 @@ func (d *forcedDonor) force(all []*forcedDonor, yield func(struct{}) bool) {
 	}
 	d.marked = maps.Clone(d.has)
 	for ask(); excess() > 0; d.passes++ {
-		if _, settled := s.Mark(order(), excess()); settled {
+		marks, settled := s.Mark(order(), excess())
+		if settled {
 			break
 		}
-		d.marked = s.marked
+		d.marked = make(map[manifest.Hash]bool)
+		for _, hash := range marks {
+			d.marked[hash] = true
+		}
 		ask()
 		remove(s.Spare(order(), excess()))
 	}

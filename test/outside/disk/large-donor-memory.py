@@ -3,7 +3,8 @@
 
 Each runs under a limit on its data, so that the system refuses it more than that. Such a limit also counts what is mapped and never
 used, but not the program's own file, so it is corrected by what an idle program has of each.
-With --shrink it lowers `disk` to a tenth first. $SLICES names a folder that keeps the slices from one run to the next."""
+With --shrink it lowers `disk` to a tenth first, and with --force too it forces that.
+$SLICES names a folder that keeps the slices from one run to the next."""
 import concurrent.futures
 import os
 import subprocess
@@ -64,7 +65,7 @@ def scenario() -> tuple[bool, str]:
     need(lambda: donor.megabytes() is None or counts(), 600, "the donor's copies to count")
     say(f"{held} slices count after {time.time() - began:.0f} s")
     if "--shrink" in sys.argv:
-        donor.do("config", "disk", str(100 * held))
+        donor.do("config", "disk", str(100 * held), *["--force"] * ("--force" in sys.argv), check=False, timeout=600)
         need(lambda: donor.megabytes() is None or len(donor.slices()) < held / 9, 2400, "the donor to shrink")
     if donor.megabytes() is None:
         return True, f"the donor ended: {donor.log()[-300:]}"
