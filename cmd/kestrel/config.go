@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
@@ -279,7 +280,7 @@ func (env *environment) saveSetting(files []string, name, value string) (err err
 }
 
 func sameFileAs(path string) func(other string) bool {
-	return func(other string) bool { return other == path || sameFile(path, other) }
+	return func(other string) bool { return other == path || durable.SameFile(path, other) }
 }
 
 // saveTypedSettings saves some of the settings that are on the command line, so that every later command uses them.

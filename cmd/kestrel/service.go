@@ -248,13 +248,7 @@ func recordedService(env *environment) (recorded autostart.Service, found bool) 
 		return autostart.Service{}, false
 	}
 	// A copy of a data folder has the record too, but not the service.
-	return recorded, isRecorded && sameFile(recorded.Writable[0], string(env.dir)) && recorded.Installed()
-}
-
-func sameFile(a, b string) bool {
-	first, firstErr := os.Stat(a)
-	second, secondErr := os.Stat(b)
-	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+	return recorded, isRecorded && durable.SameFile(recorded.Writable[0], string(env.dir)) && recorded.Installed()
 }
 
 func uninstallService(env *environment) error {

@@ -29,7 +29,7 @@ func needsOwner(env *environment, service autostart.Service) (bool, error) {
 	}
 	var why string
 	switch {
-	case !sameFile(string(env.dir), settings.DefaultDataDir()):
+	case !durable.SameFile(string(env.dir), settings.DefaultDataDir()):
 		why = "it is not in the usual place"
 	case leadsElsewhere(service.Writable[0]) || env.cmd.Flags().Changed("config"):
 		why = "its weights or its settings are elsewhere"

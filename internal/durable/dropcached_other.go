@@ -5,4 +5,4 @@ package durable
 import "os"
 
 // DropCached does nothing on this system.
-func DropCached(*os.File) {}
+func DropCached(*os.File) bool { return false }

@@ -126,16 +126,21 @@ type File struct {
 // another process may be using. A folder that does not exist holds none.
 func Survey(dir string) ([]File, error) {
 	var files []File
-	err := VisitNames(dir, func(name string) {
-		if s, final, ok := parseName(name); ok {
-			files = append(files, File{Slice: s, Path: filepath.Join(dir, name), Final: final})
-		}
-	})
+	err := VisitFiles(dir, func(f File) { files = append(files, f) })
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	slices.SortFunc(files, func(a, b File) int { return strings.Compare(a.Path, b.Path) })
 	return files, nil
+}
+
+// VisitFiles is like Survey, but never has all of the files in memory, and fails if the folder does not exist.
+func VisitFiles(dir string, visit func(File)) error {
+	return VisitNames(dir, func(name string) {
+		if s, final, ok := parseName(name); ok {
+			visit(File{Slice: s, Path: filepath.Join(dir, name), Final: final})
+		}
+	})
 }
 
 // FileOf returns the path under which a store in dir keeps a finished slice. It does not check that

@@ -65,15 +65,14 @@ func (sib *Sibling) list() map[manifest.Hash]bool {
 	// A change in the same tick as the last one would leave the folder's time as it was.
 	unchanged := folder != nil && sameVersion(folder, sib.folder) && sib.listedAt.Sub(folder.ModTime()) > timeGranularity
 	if !unchanged {
-		files, err := Survey(sib.dir)
-		if err != nil { // The folder counts as empty until it can be read.
-			folder = nil
-		}
-		sib.finished = make(map[manifest.Hash]bool, len(files))
-		for _, f := range files {
+		sib.finished = make(map[manifest.Hash]bool, len(sib.finished))
+		err := VisitFiles(sib.dir, func(f File) {
 			if f.Final {
 				sib.finished[f.Slice.Hash] = true
 			}
+		})
+		if err != nil { // The folder is listed again next time.
+			folder = nil
 		}
 		sib.folder = folder
 		sib.listedAt = began

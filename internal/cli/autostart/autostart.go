@@ -236,10 +236,7 @@ func (s Service) Running() bool {
 // Uninstall stops the service and removes it, or returns ErrNotInstalled.
 func (s Service) Uninstall() error {
 	system, err := s.open(nil)
-	if err != nil {
-		return ErrNotInstalled // With no service manager on this system, no service can be installed.
-	}
-	if !isInstalled(system) {
+	if err != nil || !isInstalled(system) { // With no service manager on this system, no service can be installed.
 		return ErrNotInstalled
 	}
 	_ = system.Stop() // Stop fails if the service is not running, which is fine.

@@ -13,14 +13,11 @@ import (
 
 // DonatedModels returns what the folder's donor has in its own files, and has sent, of one swarm's models. It need not be running.
 func (d Dir) DonatedModels(root catalog.Key) []inventory.Donated {
-	// The error is ignored, since a folder that was never a donor's has no donated slices.
-	files, _ := store.Survey(d.slices(wire.Donor))
 	held := func(yield func(manifest.Slice) bool) {
-		for _, f := range files {
-			if f.Final && !yield(f.Slice) {
-				return
-			}
-		}
+		more := true
+		_ = store.VisitFiles(d.slices(wire.Donor), func(f store.File) { // A folder that was never a donor's has no donated slices.
+			more = more && (!f.Final || yield(f.Slice))
+		})
 	}
 	sent := inventory.ReadSent(filepath.Join(swarmdir.Find(d.Node(wire.Donor), root), swarmdir.Sent))
 	return inventory.DonatedOf(swarmdir.Manifests(d.Node(wire.Donor), root), held, sent)

@@ -48,25 +48,21 @@ func (d Dir) CheckDonation(size, headroom units.Bytes) (available units.Bytes, _
 }
 
 // DonatedBytes returns the size of the slices that this data folder keeps as a donor.
-func (d Dir) DonatedBytes() (total units.Bytes) {
-	// The error is ignored, since a folder that was never a donor's has no donated slices.
-	files, _ := store.Survey(d.slices(wire.Donor))
-	for _, f := range files {
-		total += units.Bytes(f.Slice.Bytes)
-	}
-	return total
-}
+func (d Dir) DonatedBytes() units.Bytes { return sliceBytes(d.slices(wire.Donor), nil) }
 
 // SharedBytes returns the size of the donated slices whose files the owner's chats use too. Deleting the donor's
 // copies of those frees no disk.
-func (d Dir) SharedBytes() (total units.Bytes) {
-	// The error is ignored, since a folder that was never a donor's has no donated slices.
-	files, _ := store.Survey(d.slices(wire.Donor))
-	for _, f := range files {
-		if f.SharedWith(d.slices(wire.Chatter)) {
+func (d Dir) SharedBytes() units.Bytes {
+	return sliceBytes(d.slices(wire.Donor), func(f store.File) bool { return f.SharedWith(d.slices(wire.Chatter)) })
+}
+
+// sliceBytes adds up the slices in a folder, or only those that match if that is not nil.
+func sliceBytes(dir string, matches func(store.File) bool) (total units.Bytes) {
+	_ = store.VisitFiles(dir, func(f store.File) { // A role that has never run has no folder.
+		if matches == nil || matches(f) {
 			total += units.Bytes(f.Slice.Bytes)
 		}
-	}
+	})
 	return total
 }
 
@@ -74,12 +70,7 @@ func (d Dir) slices(role wire.Role) string { return filepath.Join(d.Node(role), 
 
 // OverCache reports whether the chatter's slices take more than a limit on the cache, of which zero means none.
 func (d Dir) OverCache(size units.Bytes) bool {
-	files, _ := store.Survey(d.slices(wire.Chatter)) // A folder that cannot be listed cannot be trimmed either.
-	var held units.Bytes
-	for _, f := range files {
-		held += units.Bytes(f.Slice.Bytes)
-	}
-	return size > 0 && held > size
+	return size > 0 && sliceBytes(d.slices(wire.Chatter), nil) > size
 }
 
 // HasImports reports whether the chatter may read any slice from a file that the user has imported.

@@ -6,16 +6,14 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/shirou/gopsutil/v4/mem"
-
 	"github.com/kestrel-commons/kestrel/internal/cli/presets"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/child"
-	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -46,11 +44,11 @@ func (p *Process) contextOf(m inventory.Model) int {
 	cfg := p.cfg.NodeConfig(wire.Chatter).Llama
 	p.mu.Unlock()
 	settings := cfg.SettingsFor(m.Name)
-	memory, err := mem.VirtualMemory()
-	if err != nil {
+	memoryBytes := chatter.MemoryBytes()
+	if memoryBytes == 0 {
 		return settings.ContextTokens
 	}
-	return child.ExpectedContext(m.Facts, m.DenseBytes, m.Bytes, ipc.UsableRAM(int64(memory.Total)), settings)
+	return child.ExpectedContext(m.Facts, m.DenseBytes, m.Bytes, memoryBytes, settings)
 }
 
 func (p *Process) chattersModels() []*manifest.Manifest {

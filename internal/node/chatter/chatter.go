@@ -12,10 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shirou/gopsutil/v4/mem"
-
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
-	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -95,9 +92,7 @@ func New(ctx context.Context, cfg Config) *Chatter {
 	c.models.keepAlive = cfg.Llama.KeepAlive.Or(-1)
 	c.models.log = cfg.Log
 	c.destinations.cfg = &c.cfg
-	if ram, err := mem.VirtualMemory(); err == nil {
-		c.models.ramBytes = ipc.UsableRAM(int64(ram.Total))
-	}
+	c.models.ramBytes = MemoryBytes()
 	settleExports(cfg.DataDir, cfg.Log)
 	c.clearStaleRemovals()
 	c.owned = newOwnedModels(&c.cfg)

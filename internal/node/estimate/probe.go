@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
@@ -95,7 +96,7 @@ func MeasureDisk(dir string) float64 {
 	if errors.Join(err, f.Sync()) != nil {
 		return assumedDiskBytesPerS
 	}
-	if !dropPages(f) {
+	if !durable.DropCached(f) {
 		return rateSince(began, len(data))
 	}
 	began = time.Now()

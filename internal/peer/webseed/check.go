@@ -15,16 +15,11 @@ func (s *Server) versions(ctx context.Context) ([]httprange.Version, error) {
 	versions := make([]httprange.Version, len(s.files))
 	for i, file := range s.files {
 		file.ForgetRedirect()
-		body, err := s.get(ctx, manifest.Extent{File: i, Length: 1})
+		answer, err := s.firstByte(ctx, i)
 		if err != nil {
 			return nil, err
 		}
-		_, err = io.Copy(io.Discard, body)
-		body.Close()
-		if err != nil {
-			return nil, err
-		}
-		versions[i] = body.Version
+		versions[i] = answer.Version
 	}
 	return versions, nil
 }

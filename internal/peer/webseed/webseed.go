@@ -95,7 +95,9 @@ func (s *Server) StatedWait() (wait time.Duration) {
 func (s *Server) Ping(ctx context.Context) (route httprange.Route, err error) {
 	for range s.files {
 		file := s.pinged.Load()
-		route, err = s.ping(ctx, int(file))
+		var answer httprange.Range
+		answer, err = s.firstByte(ctx, int(file))
+		route = answer.Route
 		if err != nil {
 			s.pinged.Store((file + 1) % int32(len(s.files)))
 		}
@@ -106,14 +108,15 @@ func (s *Server) Ping(ctx context.Context) (route httprange.Route, err error) {
 	return route, err
 }
 
-func (s *Server) ping(ctx context.Context, file int) (httprange.Route, error) {
+// firstByte fetches that of one file, and returns the answer, whose body is closed.
+func (s *Server) firstByte(ctx context.Context, file int) (httprange.Range, error) {
 	body, err := s.get(ctx, manifest.Extent{File: file, Length: 1})
 	if err != nil {
-		return httprange.Route{}, err
+		return httprange.Range{}, err
 	}
 	defer body.Close()
 	_, err = io.Copy(io.Discard, body)
-	return body.Route, err
+	return *body, err
 }
 
 func (s *Server) get(ctx context.Context, e manifest.Extent) (*httprange.Range, error) {
