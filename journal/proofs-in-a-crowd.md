@@ -29,6 +29,11 @@ With 25 donors leaving, a chat that only the seed could serve took 2.6 s, agains
 **The minute of C13.** When this queue came, the promise gained the words "no faster than its disk", which looked like an exception in place of a fix. They are gone again, since the minute never covered an anchor's reading.
 The first wording was "within a minute, but keeps each until an anchor has proved it", and [9144a3cb already recorded](bugs/9.19-documents-contradict-each-other.md) that a great deal of reading takes longer. 56a64e4b named only ceilings on that reading, and freed 2 MB in 150 s here.
 No program could do otherwise: D23 wants every byte read after the question, and a disk of 120 MB/s reads 7 GB in a minute. Trusting an earlier reading or a sample [has lost a last copy](bugs/1.5-witness-with-rotten-files.md). The conflict is now stated where the other two are.
+
+*Why no program keeps the minute.* Let an anchor's disk read r bytes a second, and let a donor have to free more than 60 r bytes of different slices that only this anchor has. After a minute some byte of those is unread.
+The world in which that byte is sound and the one in which it is rotten have looked the same to every node, so the donor acts alike in both. If it deletes, it loses a last copy in the second, against A13. If it does not, it misses the minute in the first.
+56a64e4b's ceiling of 512 MB a second is this bound for one value of r, and so was false for any hard disk.
+
 It is still a condition that C13's own row lacked at 56a64e4b, where only the guide said that "tens of gigabytes take longer". And it does not explain the table's second row: those donors shared 240 MB, which the disk reads in 2 s, but they did not ask for a slice at the same time.
 
 **Limits.**

@@ -13,7 +13,7 @@ The folder deleted a version's records in the same step that replaced it. Only a
 | Donors keep the last donated copy for its week, whatever the seed proves. | A swarm with room for one version could then take no new one for a week without `discard`. |
 | Give the replaced versions to the seed's `Origin`. | That holds files open, so deleting a 320 GB file would free nothing. It also reports a missing file as damage, and an old file may rightly be gone. |
 | Have the seed keep retired manifests in its library, as donors do. | The library wants a signed catalogue that lists each. A restored or upgraded seed has none. |
-| **Read replaced versions by name, from the records that proofs use.** | Chosen. `store.SeedReader` opens the file for each read, and computes a slice's chunk hashes at its first upload. So it also works for versions that 82c33128 retired, of which only the seed's list is left. |
+| **Read replaced versions by name, from the records that proofs use.** | Chosen. The seed opens the file for each read, and computes a slice's chunk hashes at its first upload. So it also works for versions that 82c33128 retired, of which only the seed's list is left. |
 
 The first draft kept only the last 32. Forty models that are quantised again in one day would have pushed eight out within their week, so age counts too.
 
