@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/lab/calibration"
@@ -13,7 +14,7 @@ const (
 	// packet leaves is worked out exactly.
 	step = 10 * time.Millisecond
 	// minPortsPerCore is how many ports must be in use in a step for each core that is woken to move their bytes.
-	minPortsPerCore = 256
+	minPortsPerCore = 128
 )
 
 // links moves the bytes of all connections.
@@ -21,6 +22,21 @@ type links struct {
 	// calibrated means that the links have the overheads, queues and losses of real ones.
 	calibrated bool
 	sharer     sharer
+	// claimCounts holds how many claims each running host has in this step, and firstBids where they are among the sharer's bids.
+	claimCounts []int32
+	firstBids   []int
+}
+
+// claim is what one connection asks of the links, for one step.
+type claim struct {
+	socket *socket
+	// want and yielded are as in a bid.
+	want, yielded float64
+	// topBytesPerS is the rate that the connection would reach if it had both ports to itself.
+	topBytesPerS float64
+	// down and relay repeat the socket's, which has left the processor's cache by the time that they are needed.
+	down  int32
+	relay *host
 }
 
 // claimLinks lists what the host's sockets ask of the links, in the step that ends at end.
@@ -40,9 +56,12 @@ func (h *host) claimLinks(end time.Duration) {
 			s.free = end
 		}
 		if s.free < end {
-			top := lower(lower(s.up.bytesPerS, s.down.bytesPerS), s.rampBytesPerS())
+			top := min(min(s.up.bytesPerS, s.down.bytesPerS), s.rampBytesPerS())
 			most := top * min(end-s.free, step).Seconds()
-			h.claims = append(h.claims, claim{socket: s, relay: s.relay, up: s.up, down: s.down, want: lower(s.queued, most), topBytesPerS: top})
+			h.claims = append(h.claims, claim{socket: s, relay: s.relay, down: s.down.id, want: min(s.queued, most), topBytesPerS: top})
+			if s.relay != nil {
+				s.relay.busyCircuits.Add(1)
+			}
 		}
 	}
 	clear(h.sending[len(sending):])
@@ -50,6 +69,7 @@ func (h *host) claimLinks(end time.Duration) {
 	if h.Role != scenario.Tracker && len(h.claims) > 1 {
 		h.takeTurns()
 	}
+	h.w.links.claimCounts[h.up.id/2] = int32(len(h.claims))
 }
 
 // rampBytesPerS is the most that a socket's congestion window lets it send.
@@ -63,20 +83,27 @@ func (s *socket) rampBytesPerS() float64 {
 // carry divides the links' capacity for the step that ends now among the sockets, and sends their bytes.
 func (w *world) carry() {
 	l := &w.links
-	l.sharer.reset()
-	for _, h := range w.running {
-		for i := range h.claims {
-			l.sharer.add(&h.claims[i])
-		}
+	s := &l.sharer
+	bids := 0
+	for _, id := range w.running {
+		l.firstBids[id] = bids
+		bids += int(l.claimCounts[id])
 	}
-	l.sharer.limitRelays()
-	used := l.sharer.share()
-	w.inParallel(len(used), minPortsPerCore, func(i int) {
-		p := l.sharer.ports[used[i].id]
-		p.sharedAt = w.now
-		p.govern(w.now)
-		if p.sender != nil {
-			p.sender.transmit()
+	s.bids = slices.Grow(s.bids[:0], bids)[:bids]
+	w.inParallel(len(w.running), minPortsPerCore, func(i int) {
+		if id := w.running[i]; l.claimCounts[id] > 0 {
+			w.hosts[id].bid(s.bids[l.firstBids[id]:])
+		}
+	})
+	for _, h := range w.trackers {
+		h.busyCircuits.Store(0)
+	}
+	s.share()
+	w.inParallel(len(s.used), minPortsPerCore, func(i int) {
+		id := s.used[i]
+		w.port(id).account(s.tallies[id], w.now)
+		if isUplink := id%2 == 0; isUplink {
+			w.hosts[id/2].transmit(s.bids[l.firstBids[id/2]:])
 		}
 	})
 	if l.calibrated {
@@ -84,16 +111,33 @@ func (w *world) carry() {
 	}
 }
 
-// transmit sends the bytes that the host's claims have got.
-func (h *host) transmit() {
+// bid copies the host's claims to the start of some bids. A relayed one is cut to an equal share of its tracker's uplink.
+func (h *host) bid(bids []bid) {
 	for i := range h.claims {
 		c := &h.claims[i]
-		if c.want == 0 && c.yielded > 0 {
+		bids[i] = bid{up: h.up.id, down: c.down, want: c.want, yielded: c.yielded}
+		if c.relay != nil {
+			c.topBytesPerS = min(c.topBytesPerS, c.relay.up.bytesPerS/float64(c.relay.busyCircuits.Load()))
+			bids[i].want = min(c.want, c.topBytesPerS*step.Seconds())
+			bids[i].yielded = 0
+		}
+	}
+}
+
+// transmit sends the bytes that the host's claims have got, by the first of some bids.
+func (h *host) transmit(bids []bid) {
+	for i := range h.claims {
+		c := &h.claims[i]
+		b := &bids[i]
+		got := min(b.want, b.level) + b.leftover
+		bytesPerS := min(b.level/step.Seconds(), c.topBytesPerS)
+		if b.leftover > 0 {
+			bytesPerS = got / step.Seconds()
+		} else if b.want == 0 && c.yielded > 0 {
 			c.socket.free = h.w.now
 			continue
 		}
-		bytesPerS := lower(c.level/step.Seconds(), c.topBytesPerS)
-		c.socket.send(lower(c.want, c.level), bytesPerS, h.w.now)
+		c.socket.send(got, bytesPerS, h.w.now)
 		c.socket.admit(bytesPerS * calibration.SendBuffer.Seconds())
 	}
 }

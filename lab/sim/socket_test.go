@@ -29,7 +29,8 @@ func newBench(links ...[2]float64) *bench {
 		b.hosts = append(b.hosts, h)
 		b.processes = append(b.processes, h.process)
 	}
-	b.links.sharer.install(b.hosts)
+	b.trackers = b.hosts // Any may relay.
+	b.installPorts()
 	b.startClock()
 	return b
 }

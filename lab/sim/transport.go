@@ -21,9 +21,9 @@ func (transport) Expect(wire.PeerID, float64, float64) {}
 // allowedBytesPerS is the rate at which a socket could send if its uplink were no limit. Unless the far end's downlink has been
 // idle, that is the share of it which a connection was last offered.
 func (s *socket) allowedBytesPerS() float64 {
-	allowed := lower(s.down.bytesPerS, s.rampBytesPerS())
+	allowed := min(s.down.bytesPerS, s.rampBytesPerS())
 	if s.w.now-s.down.sharedAt < step {
-		allowed = lower(allowed, max(s.down.level/step.Seconds(), minAllowedBytesPerS))
+		allowed = min(allowed, max(s.down.level/step.Seconds(), minAllowedBytesPerS))
 	}
 	return allowed
 }
@@ -60,14 +60,14 @@ func (h *host) takeTurns() {
 		if c.want > mostBytes {
 			c.yielded = c.want - max(mostBytes, 0)
 			c.want = max(mostBytes, 0)
-			c.topBytesPerS = lower(c.topBytesPerS, c.want/step.Seconds())
+			c.topBytesPerS = min(c.topBytesPerS, c.want/step.Seconds())
 		}
 		takenBytes += c.takes()
 	}
 }
 
 // takes returns how many bytes a claim is expected to get in this step if its uplink is no limit.
-func (c *claim) takes() float64 { return lower(c.want, c.socket.allowedBytesPerS()*step.Seconds()) }
+func (c *claim) takes() float64 { return min(c.want, c.socket.allowedBytesPerS()*step.Seconds()) }
 
 // equalShare returns the most that any of the first claims may have, if those that have the same turn share some bytes.
 func equalShare(claims []claim, bytes float64) float64 {

@@ -24,8 +24,8 @@ type timeline struct {
 	author author
 	// due holds the time of each host's next event, indexed by its ID.
 	due []time.Duration
-	// running lists the hosts that have work in the current window.
-	running []*host
+	// running lists the IDs of the hosts that have work in the current window.
+	running []int
 }
 
 // startClock gives the world and each of its hosts an agenda.
@@ -52,10 +52,10 @@ func (w *world) runUntil(over func() bool) {
 		w.running = w.running[:0]
 		for id, due := range w.due {
 			if due <= end {
-				w.running = append(w.running, w.hosts[id])
+				w.running = append(w.running, id)
 			}
 		}
-		w.inParallel(len(w.running), minHostsPerCore, func(i int) { w.running[i].runUntil(end) })
+		w.inParallel(len(w.running), minHostsPerCore, func(i int) { w.hosts[w.running[i]].runUntil(end) })
 		w.now = end
 		if w.now%step == 0 {
 			w.carry()
