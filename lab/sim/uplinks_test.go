@@ -2,6 +2,8 @@ package sim_test
 
 import (
 	"math"
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/lab/sim"
@@ -79,5 +81,33 @@ func TestAnEarlyStopKeepsEndedTurnsAndBoundsOpenOnes(t *testing.T) {
 	}
 	if stopped.RunS != opts.UntilS || min(ended, open, unbegun) == 0 {
 		t.Errorf("after %v s, %d turns had ended, %d were open and %d had not begun", stopped.RunS, ended, open, unbegun)
+	}
+}
+
+func TestAnInterruptionIsAnEarlyStopWhoseBoundProgressHasGiven(t *testing.T) {
+	small := []string{"count: 40", "count: 16", "over_s: 20", "over_s: 60"}
+	opts := sim.DefaultOptions()
+	opts.UntilS = 10
+	planned := run(t, opts, small...)
+
+	opts = sim.DefaultOptions()
+	stop := make(chan struct{})
+	opts.Stop = stop
+	var last sim.Progress
+	opts.Progress = func(p sim.Progress) {
+		last = p
+		close(stop)
+	}
+	if interrupted := run(t, opts, small...); !reflect.DeepEqual(interrupted, planned) {
+		t.Errorf("the run that was interrupted at %v s differs from one that stops at 10 s", interrupted.UntilS)
+	}
+	worstS := 0.0
+	for _, turn := range planned.Turns {
+		if !turn.Struck {
+			worstS = max(worstS, turn.ExcessS())
+		}
+	}
+	if len(last.ExcessS) != len(planned.Turns) || slices.Max(last.ExcessS) != worstS || worstS == 0 {
+		t.Errorf("the worst of %d turns had %v s, and progress gave %v", len(planned.Turns), worstS, last.ExcessS)
 	}
 }
