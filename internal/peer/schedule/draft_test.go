@@ -96,3 +96,17 @@ func TestDraftsThatBecomeRightAreFetchedAgain(t *testing.T) {
 	l.Drafted(0, nil, []uint32{3})
 	l.expectWants(t, "after many right guesses", 3)
 }
+
+func TestADistrustedDraftLeavesASliceTheWorthThatItHad(t *testing.T) {
+	const drafted = 3
+	l := newReplying()
+	l.draftWrongly(10 * draftMemory)
+	l.Drafted(0, nil, []uint32{drafted})
+	l.Prefetch(0, []wire.Demand{{Index: drafted, Asked: 24, Of: 24}})
+	l.Receive(other, &wire.Have{Whole: []uint32{drafted}})
+	l.pass(time.Second)
+	l.Act()
+	if l.byID[other].askedChunks == 0 {
+		t.Error("a slice that every chat uses is not asked for")
+	}
+}

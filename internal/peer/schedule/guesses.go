@@ -134,10 +134,11 @@ func (g *guesses) isDueSoon(index uint32, price float64) bool {
 	return g.isSure(index) || (g.draft.chanceOf(index) > 0 && g.isWorth(index, price))
 }
 
-// isWorth reports whether a slice is worth a price.
+// isWorth reports whether a slice is worth a price, by the engine's draft or by its tier.
 func (g *guesses) isWorth(index uint32, price float64) bool {
-	if g.draft.chanceOf(index) > 0 { // A draft changes too often to be ranked.
-		return g.chances(index).worth(g.stopWorth) >= price
+	isDrafted := g.draft.chanceOf(index) > 0 // A draft changes too often to be ranked.
+	if isDrafted && g.chances(index).worth(g.stopWorth) >= price {
+		return true
 	}
 	for tier := range g.tiersWorth(price) {
 		if tier.has(index) {
