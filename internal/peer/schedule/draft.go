@@ -82,7 +82,7 @@ func (p *prefetcher) openDrafted(m *model) {
 		isNew := !m.held.has(index) && !m.wanted.has(index)
 		if isNew && roomBytes > 0 && m.isDueSoon(index, p.linkPrice()) {
 			p.openGuess(m, index)
-			d.nextPlan = min(d.nextPlan, max(d.now, d.plannedAt.plus(d.QuickTickS/3)))
+			d.planSoon()
 		}
 		if w := d.wants.byRef[m.ref(index)]; w != nil {
 			roomBytes -= w.bytes(w.missing())

@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"slices"
+
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -31,12 +33,17 @@ type move struct {
 	chunks   manifest.ChunkSet
 }
 
+// leaves reports whether a move leaves any chunk of an ask at its source.
+func (m move) leaves(a ask) bool { return a.want != m.want || !a.chunks.Minus(m.chunks).Empty() }
+
 // hedge moves first the awaited chunks that are late, and then all others.
 func (h *hedger) hedge() {
 	d := h.download
 	for _, class := range []wire.Class{wire.ClassDemand, wire.ClassExtra} {
 		for _, m := range h.moves(class) {
-			d.penalizeSilence(m.from, m.want)
+			if takesAll := !slices.ContainsFunc(m.from.asks, m.leaves); takesAll {
+				d.penalizeSilence(m.from, m.want)
+			}
 			d.cancelAt(m.from, m.want, m.chunks)
 			d.ask(m.to, m.want, m.chunks)
 		}
@@ -61,7 +68,7 @@ func (h *hedger) moves(class wire.Class) (moves []move) {
 	}
 	for _, n := range h.neighbours {
 		if len(n.asks) == 0 {
-			h.backlogs = append(h.backlogs, backlog{lane: h.download.idleLane(n)})
+			h.backlogs = append(h.backlogs, backlog{lane: h.download.laneOf(n, class)})
 		}
 	}
 	for room := h.download.link.roomUnderCap(wire.ClassDemand); room > 0; {
@@ -158,7 +165,7 @@ func (h *hedger) minGainS(from, to *neighbour, w *want) float64 {
 	if !w.awaited() && !d.seemsDead(from) {
 		return h.StalledS
 	}
-	return h.ForecastErrorS + d.prefetch.price(to)/d.link.worth(h.TakeoverShare, w.chunkBytes)
+	return d.prefetch.price(to) / d.link.worth(h.TakeoverShare, w.chunkBytes)
 }
 
 // drop takes some chunks of its last ask off a backlog.
@@ -181,12 +188,9 @@ func merge(moves []move, m move) []move {
 	return append(moves, m)
 }
 
-// penalizeSilence lowers the rate that is expected of a source whose request is being moved to another source, if its next chunk is
-// overdue.
+// penalizeSilence lowers the rate that is expected of a source which is losing the last of its asks. Its silence would
+// otherwise be forgotten, and sources that never answer could pass a chunk round among themselves for ever.
 func (d *downloader) penalizeSilence(n *neighbour, w *want) {
-	if d.silenceS(n) <= w.chunkBytes/d.rate(n)+d.HedgeS {
-		return
-	}
 	// Silence counts more against a source that owes a repair. A chat's requests may wait long at an honest source, but repairs are
 	// guaranteed a share of every volunteer's uplink.
 	inexcusable := n.receivedChunks == 0 || w.class == wire.ClassRepair
@@ -194,7 +198,7 @@ func (d *downloader) penalizeSilence(n *neighbour, w *want) {
 		n.penalize(d.now)
 	}
 	n.lostAskAt = d.now
-	d.measureRate(n, w.chunkBytes/2) // Counting the silence as half a chunk lowers the measured rate, but not to zero.
+	d.measureSilence(n, w)
 }
 
 // isStillSilent reports whether a source has lately lost an ask by its silence, and has delivered nothing since.

@@ -19,40 +19,22 @@ type lane struct {
 // nextS returns how soon the source could deliver some more bytes.
 func (l lane) nextS(bytes float64) float64 { return max(l.freeS, l.source.rttS) + bytes/l.rate }
 
-// laneOf returns a source's lane in a class.
+// laneOf returns a source's lane in a class. That of a source which owes nothing errs on the late side, the more so the slower
+// and the busier the source is, because a source that is early gains nothing, and one that is late holds the chat up.
 func (d *downloader) laneOf(n *neighbour, class wire.Class) lane {
-	if owedBytes := n.ahead(class); owedBytes > 0 {
-		return d.busyLane(n, owedBytes)
-	}
-	return d.idleLane(n)
-}
-
-// idleLane returns the lane of a source that owes nothing. It errs on the late side, the more so the slower and the busier
-// the source is, because a source that is early gains nothing, and one that is late holds the chat up.
-func (d *downloader) idleLane(n *neighbour) lane {
 	l := lane{source: n, rate: d.rate(n)}
-	l.freeS = n.rttS + d.silenceS(n) + d.LeadChunks*d.chunkBytes/l.rate + d.BusyWaitS*n.load
-	if last := len(n.unacked) - 1; last >= 0 {
-		l.freeS += max(0, d.UploadWaitS-d.now.since(n.unacked[last].at))
+	silenceS := d.silenceS(n)
+	owedBytes := n.ahead(class)
+	if owedBytes == 0 {
+		l.freeS = n.rttS + silenceS + d.LeadChunks*d.chunkBytes/l.rate + d.BusyWaitS*n.load
+		return l
 	}
-	if d.isStillSilent(n) {
-		l.freeS += d.HedgeS
-	}
-	return l
-}
-
-// busyLane returns the lane of a source that owes chunks. A batch shows only once all of it has come, so silence is no bad
-// sign until the batch is overdue even at the source's share of the downlink.
-func (d *downloader) busyLane(n *neighbour, owedBytes float64) lane {
-	l := lane{source: n, rate: d.rate(n)}
+	// A batch shows only once all of it has come. So silence is no bad sign until the batch is overdue even at the source's share of
+	// the downlink, and with a round trip for a lost packet.
 	sharedRate := min(l.rate, d.link.equalShare())
 	batchBytes := min(owedBytes, float64(d.batch(n))*d.chunkBytes)
-	silenceS := d.silenceS(n)
-	overdueS := max(0, silenceS-batchBytes/sharedRate)
-	l.crossedBytes = silenceS * sharedRate
-	if overdueS > 0 {
-		l.crossedBytes = batchBytes / 2
-	}
+	overdueS := max(0, silenceS-batchBytes/sharedRate-n.rttS)
+	l.crossedBytes = min(silenceS*sharedRate, batchBytes)
 	l.freeS = max(0, n.owedSince.since(d.now)) + d.OverdueGain*overdueS + (owedBytes-l.crossedBytes)/l.rate
 	return l
 }

@@ -158,16 +158,25 @@ func (n *neighbour) ahead(class wire.Class) (bytes float64) {
 	return bytes
 }
 
-// measureRate updates a source's measured rate with bytes that took all the time since its last delivery. That is meant to be the
+// measureDelivery updates a source's measured rate with bytes that took all the time since its last delivery. That is meant to be the
 // rate that it would reach with the downlink to itself. So if it has had its whole share of the downlink, it is taken at its word.
-func (d *downloader) measureRate(n *neighbour, bytes float64) {
-	elapsedS := n.owingS(d.now)
-	keep := math.Exp(-elapsedS / d.RateSpanS)
-	if bytes >= elapsedS*d.link.equalShare() {
-		elapsedS = min(elapsedS, bytes/d.advertisedRate(n.uplink, 0))
+func (d *downloader) measureDelivery(n *neighbour, bytes float64) {
+	takenS := n.owingS(d.now)
+	if bytes >= takenS*d.link.equalShare() {
+		takenS = min(takenS, bytes/d.advertisedRate(n.uplink, 0))
 	}
+	d.measureRate(n, bytes, takenS)
+}
+
+// measureSilence counts the time since a source's last delivery as half a chunk, which lowers its measured rate, but not to zero.
+func (d *downloader) measureSilence(n *neighbour, w *want) {
+	d.measureRate(n, w.chunkBytes/2, n.owingS(d.now))
+}
+
+func (d *downloader) measureRate(n *neighbour, bytes, takenS float64) {
+	keep := math.Exp(-n.owingS(d.now) / d.RateSpanS)
 	n.measuredBytes = n.measuredBytes*keep + bytes
-	n.measuredS = n.measuredS*keep + elapsedS
+	n.measuredS = n.measuredS*keep + takenS
 	n.owedSince = d.now
 	// Believe a measured rate that exceeds the advertised uplink, since the peer may have advertised that before measuring it.
 	if n.kind != webSource && n.measuredS > d.RateSpanS/4 {
@@ -201,7 +210,7 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 	d.slow.arrived(n, bytes)
 	n.moment.add(d.now, bytes)
 	if n.pendingBytes > 0 {
-		d.measureRate(n, bytes)
+		d.measureDelivery(n, bytes)
 	}
 	stray := chunks.Len()
 	if w != nil {
@@ -267,7 +276,7 @@ func (d *downloader) inBackoff(n *neighbour, w *want) bool {
 // refused handles a source's answer that some chunks will not come. A busy origin is only slowed down, and any other source is penalized.
 func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
 	if n.isOrigin() && r.Busy {
-		d.measureRate(n, w.chunkBytes/2) // Counting the wait as half a chunk lowers the measured rate, but not to zero.
+		d.measureSilence(n, w)
 	}
 	if d.removeAsks(n, w, r.Chunks).Empty() {
 		return

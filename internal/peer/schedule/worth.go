@@ -13,12 +13,6 @@ import "github.com/kestrel-commons/kestrel/internal/wire"
 // evidenceS is how long a sign that other chats need a source is believed.
 const evidenceS = 30
 
-// lateChatS is the urgency above which a neighbour's chat shows that the volunteers around it are short of uplink.
-const lateChatS = 30
-
-// plentifulUplink is how many times a typical uplink a source must have for a prompt that is held up to guess freely there.
-const plentifulUplink = 2
-
 // worth returns the worth of asking for some bytes that are expected to save the chat savedS.
 func (l *downlink) worth(savedS, bytes float64) float64 { return savedS * l.capacity() / bytes }
 
@@ -29,60 +23,28 @@ func (c chances) worth(stopWorth float64) float64 { return c.inTurn + c.inReply*
 // prompting reports whether a turn is under way, and has not written a token yet.
 func (t *turn) prompting() bool { return t.inProgress() && !t.replying() }
 
-// linkPrice returns the price of this node's own downlink. Between turns it is free. During a turn, a guess that is asked for in
-// a gap mostly arrives together with the chunks that the chat awaits next. But a prompt that busy sources hold up has gaps of seconds.
+// linkPrice returns the price of this node's own downlink. Between turns it is free. During a turn, a part of a guess that is
+// asked for in a gap arrives together with the chunks that the chat awaits next.
 func (p *prefetcher) linkPrice() float64 {
-	link := &p.download.link
-	if p.download.turn.prompting() && link.needed.rate(p.now) >= p.HeldUpShare*link.capacity() {
+	if p.download.turn.inProgress() {
 		return p.TurnPrice
 	}
-	return p.lowestLinkPrice()
-}
-
-// lowestLinkPrice returns the least that linkPrice can be in this part of a turn. A guess that is worth that is kept for the next gap.
-func (p *prefetcher) lowestLinkPrice() float64 {
-	switch t := &p.download.turn; {
-	case t.prompting():
-		return p.HeldUpPrice
-	case t.inProgress():
-		return p.TurnPrice
-	default:
-		return 0
-	}
+	return 0
 }
 
 // price returns the least worth at which a source is asked for bytes that may be of no use.
 func (p *prefetcher) price(n *neighbour) float64 {
-	price := p.linkPrice()
-	if p.download.turn.prompting() {
-		// A prompt keeps its sources' loads fresh. But on a slow uplink, even one batch holds up whoever asks next.
-		hasPlenty := !n.isOrigin() && n.load < p.BusyLoad && n.uplink > plentifulUplink*p.typicalRate()
-		if hasPlenty {
-			return price
-		}
-		price = p.TurnPrice
-	}
 	if p.isSpare(n) {
-		return price
+		return p.linkPrice()
 	}
-	return price + p.ContendedPrice
+	return p.linkPrice() + p.ContendedPrice
 }
 
-// rivals remembers the other chats that compete with this node's for sources.
-type rivals struct {
-	// chatSeenAt is when a neighbour was last known to have a chat under way, and lateChatSeenAt to have a late one.
-	chatSeenAt, lateChatSeenAt instant
-}
-
-// watch notes when the neighbours' chats last stated an urgency.
-func (r *rivals) watch(neighbours []*neighbour) {
-	for _, n := range neighbours {
-		if n.peer.Role != wire.Chatter || n.urgencyS <= 0 {
-			continue
-		}
-		r.chatSeenAt = max(r.chatSeenAt, n.urgencyAt)
-		if n.urgencyS > lateChatS {
-			r.lateChatSeenAt = max(r.lateChatSeenAt, n.urgencyAt)
+// watchRivals notes when a neighbour's chat last stated an urgency.
+func (p *prefetcher) watchRivals() {
+	for _, n := range p.neighbours {
+		if n.peer.Role == wire.Chatter && n.urgencyS > 0 {
+			p.rivalSeenAt = max(p.rivalSeenAt, n.urgencyAt)
 		}
 	}
 }
@@ -90,13 +52,13 @@ func (r *rivals) watch(neighbours []*neighbour) {
 // isSpare reports whether no other chat seems to need a source's uplink.
 //
 // A source serves guesses last, and may seem idle, but each batch that is on its way holds up the next miss of some reply. So any
-// chat nearby has a claim on an origin, which alone has the rarest slices, and a late chat has a claim on every source.
+// chat nearby has a claim on an origin, which alone has the rarest slices.
 //
 // A source that is not asked sends no updates, so its load counts only if this node's chat has fetched lately, and its
 // queueing only if it has delivered lately.
 func (p *prefetcher) isSpare(n *neighbour) bool {
 	lately := func(at instant) bool { return p.now.since(at) < evidenceS }
-	claimed := lately(p.rivals.lateChatSeenAt) || (n.isOrigin() && lately(p.rivals.chatSeenAt))
+	claimed := n.isOrigin() && lately(p.rivalSeenAt)
 	loaded := n.load > p.SpareLoad && lately(p.download.progressAt[wire.ClassDemand])
 	contended := n.yieldedS > p.SpareHeldS && lately(n.deliveredAt)
 	return !claimed && !loaded && !contended

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAMoveMustGainMoreOnASlowerDownlink(t *testing.T) {
-	for downChunksPerS, pays := range map[float64]bool{1000: true, 50: false} {
+	for downChunksPerS, pays := range map[float64]bool{1000: true, 30: false} {
 		l := newLone()
 		ref := manifest.Ref{Index: 1}
 		idle := wire.PeerID{2}
@@ -27,45 +27,11 @@ func TestAMoveMustGainMoreOnASlowerDownlink(t *testing.T) {
 		l.pass(150 * time.Millisecond)
 
 		d := l.download
-		if moved := d.hedger.minGainS(l.byID[other], l.byID[idle], d.wants.byRef[ref]) < 0.1; moved != pays {
+		second := backlog{lane: d.laneOf(l.byID[idle], wire.ClassDemand)}
+		first := backlog{lane: d.laneOf(l.byID[other], wire.ClassDemand), lastS: second.nextS(loneChunkBytes) + 0.1}
+		d.hedger.backlogs = []backlog{second}
+		if moved := d.hedger.taker(&first, d.wants.byRef[ref], manifest.ChunkRange(loneChunks-1, loneChunks), 0) != nil; moved != pays {
 			t.Errorf("at %v chunks a second, it would move a chunk to gain 0.1 s: %v", downChunksPerS, moved)
-		}
-	}
-}
-
-func TestAPromptThatIsHeldUpGuessesAtIdleSources(t *testing.T) {
-	const awaited, unsure = 1, 63
-	const downBytesPerS = 100 * loneChunkBytes
-	for name, c := range map[string]struct {
-		load                  float64
-		slow, served, guessed bool
-	}{
-		"held up, beside an idle source": {guessed: true},
-		"held up, beside a busy source":  {load: 0.8},
-		"held up, beside a slow source":  {slow: true},
-		"served at its downlink's rate":  {served: true},
-	} {
-		l := newLone()
-		l.governed = LinkRates{DownCapacityBytesPerS: downBytesPerS}
-		l.pass(time.Millisecond)
-		l.BeginTurn()
-		l.Receive(other, &wire.Have{Whole: []uint32{awaited}, UpBytesPerS: 10 * downBytesPerS, Load: 1})
-		l.Want(manifest.Ref{Index: awaited}, wire.ClassDemand)
-		l.pass(time.Millisecond)
-		second := wire.PeerID{2}
-		l.Connected(second, netip.MustParsePrefix("198.51.100.0/24"))
-		have := &wire.Have{Whole: []uint32{unsure}, UpBytesPerS: downBytesPerS, Load: c.load}
-		if c.slow {
-			have.UpBytesPerS /= 10
-		}
-		l.Receive(second, have)
-		if c.served {
-			l.download.link.needed.add(l.now, downBytesPerS)
-		}
-		l.Prefetch(0, []wire.Demand{{Index: unsure, Asked: 55, Of: 100}})
-		l.pass(time.Millisecond)
-		if guessed := l.byID[second].askedChunks > 0; guessed != c.guessed {
-			t.Errorf("%s: guessed = %t", name, guessed)
 		}
 	}
 }
@@ -91,20 +57,29 @@ func TestInACrowdAnAskThatWillComeBeforeTheRestOfItsLayerIsNotMoved(t *testing.T
 	}
 }
 
-func TestAFastDownlinkExpectsToLoseMoreAtEachStop(t *testing.T) {
-	stopsS := func(downChunksPerS float64) float64 {
+func TestOnlyInACrowdDoesAChatAskFarMoreThanItsDownlinkNeeds(t *testing.T) {
+	const downChunksPerS = 100
+	askedChunks := func(load float64) (chunks uint64) {
 		l := newLone()
 		l.governed = LinkRates{DownCapacityBytesPerS: downChunksPerS * loneChunkBytes}
+		slices := []uint32{1, 3, 5, 7, 9, 11, 13, 15}
+		for i := range byte(30) {
+			id := wire.PeerID{2 + i}
+			l.Connected(id, netip.PrefixFrom(netip.AddrFrom4([4]byte{198, 51, i, 0}), 24))
+			l.Receive(id, &wire.Have{Whole: slices, UpBytesPerS: downChunksPerS * loneChunkBytes, Load: load})
+		}
 		l.pass(time.Millisecond)
-		l.Receive(other, &wire.Have{UpBytesPerS: 1000 * loneChunkBytes})
-		l.Counted(0, []wire.Demand{{Index: 1, Asked: 5, Of: 10}})
 		l.BeginTurn()
-		l.Prompt(0, 20)
-		l.Want(manifest.Ref{Index: 1}, wire.ClassDemand)
+		for _, index := range slices {
+			l.Want(manifest.Ref{Index: index}, wire.ClassDemand)
+		}
 		l.pass(time.Millisecond)
-		return l.download.turn.stopsS
+		for _, n := range l.neighbours {
+			chunks += n.askedChunks
+		}
+		return chunks
 	}
-	if fast, slow := stopsS(500), stopsS(50); fast < 1.3*slow {
-		t.Errorf("a fast downlink expects to lose %.2f s, and a slow one %.2f s", fast, slow)
+	if idle, busy := askedChunks(0), askedChunks(1); idle > downChunksPerS || busy < downChunksPerS || busy > 3*downChunksPerS {
+		t.Errorf("it asked idle sources for %d chunks, and busy ones for %d", idle, busy)
 	}
 }
