@@ -2,7 +2,7 @@
 
 **Decision.** A chatter fetches a slice on a guess when the wait that it expects to save is at least the wait that it expects to cause. The chance that its turn
 needs the slice is learnt from its own picks, set against the swarm's counts. Popular slices and the [fill](filling-the-link.md) are ranked together.
-[Drafts](drafting-ahead.md) and the [endgame](endgame.md)'s second asks pay [the same prices](#one-rule-for-drafts-and-the-endgame-too). A prompt that busy sources hold up [guesses at idle ones](#a-prompt-that-is-held-up). This stands.
+[Drafts](drafting-ahead.md) and the [endgame](endgame.md)'s second asks pay [the same prices](#one-rule-for-drafts-and-the-endgame-too). A prompt that busy sources hold up [guesses at idle ones](#a-prompt-that-is-held-up). This stands, but for that last rule, which [has gone](the-receivers-rules.md).
 
 All figures are simulated, without a usage profile, and each is one run. The *quick set* is eight swarms of `scripts/draw-swarm --flat`: days 405 and 409, flagships 403, 407
 and 415, and launches 404, 406 and 410. Its figures are sums of p99 excess and of mean excess, in seconds. Nearly equal policies differ by 2 to 3% on it.

@@ -1,6 +1,6 @@
 # Five of the scheduler's rules stopped paying
 
-**Decision.** Outbidding, a helper's first stock, dials for idle uplinks, the two-step move of a late ask, and lateness carried into the next turn are deleted. Standing asks stay.
+**Decision.** Outbidding, a helper's first stock, dials for idle uplinks, the two-step move of a late ask, and lateness carried into the next turn are deleted. Standing asks stayed, until [a larger window](the-receivers-rules.md) replaced them.
 A chat no longer sends a wish to a neighbour that has all that is on it. This stands. It takes 14 tunable numbers out of the scheduler.
 
 **Problem.** The scheduler had 285 tunable numbers. Each rule had paid when it was added, but others have since come to do the same work. A study on flat routing found that these six could go together at no cost.

@@ -1,6 +1,6 @@
 # Where `flat-machines` loses its time
 
-**Decision.** We stopped working on the receiver's side of this swarm. At the peak the uplinks are nearly full of needed bytes, and what is left is spread over several causes, none of which the receiver can remove. This stands.
+**Decision.** We stopped working on the receiver's side of this swarm. At the peak the uplinks are nearly full of needed bytes, and what is left is spread over several causes, none of which the receiver can remove. That holds for the mean. [A trace on packets](the-slowest-turns.md) later found 6% of p99 in the slowest downlinks.
 
 ## The limit
 

@@ -1,7 +1,7 @@
 # Rare slices early, and uplinks that never run out of asks
 
 **Decision.** In a crowd, a chat fetches the rarest slices that its prompt is sure to need as if its engine awaited them, and keeps a few chunks asked of every neighbour.
-Uplinks announce when they fill or have room again, and time their batches by what the link really carries. A scarce miss may dial freely. This stands.
+Uplinks announce when they fill or have room again, and time their batches by what the link really carries. A scarce miss may dial freely. This stands, but early slices and standing asks [have gone](the-receivers-rules.md).
 A seed that gives way to a much later chat was built and removed; 191c42f4 has it.
 It did not reach the aim, which was a p99 excess of 17 s in `launch-night`. [The next pass](second-copies.md) took up [what was left](#where-the-seconds-still-go).
 

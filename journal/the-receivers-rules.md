@@ -1,7 +1,7 @@
 # Which of the receiver's rules still pay
 
-**Decision, which was undone.** Ten rules went, and one larger window in a crowd replaced the standing asks. With [one forecast](one-forecast.md), that removed 24 tunable numbers and 530 lines; f8112311 has the result.
-But every swarm below is small, and [the whole target got two fifths slower](where-the-time-goes.md#what-only-the-full-size-showed). So the rules are back, with the former `TurnPrice`. We have not found which of them a large crowd needs.
+**Decision.** Nine rules are gone, and one larger window in a crowd has replaced the standing asks. A stop's cost by the downlink stays. This stands.
+Ten went at first, at f8112311, on the evidence of small swarms. [The whole target got two fifths slower](where-the-time-goes.md#what-only-the-full-size-showed), so they came back until [we had found why](#the-second-removal).
 
 ## The trials
 
@@ -36,6 +36,36 @@ The base itself is 6% worse than e4034fa7 in *night*'s mean, which the larger wi
 | the same without 05f17ed1 | 24, 28, 27 | 34, 55, 41 |
 
 Seed 102 gives either about 30 or about 60. We blamed `TurnPrice` first, and c19cc92d's message says so wrongly. Overtaking may cost the front of a launch more than we thought, and `OvertakeS` should be tried again.
+
+## The second removal
+
+Each rule got a switch. These are the target's first 400 s, simulated with seed 8301, one run each. Luck moves the 200th worst turn by about 4 s.
+
+| without | the worst turn | the 200th worst | mean |
+|---|--:|--:|--:|
+| nothing | 240 | 78 | 25.2 |
+| free dials of idle holders | 279 | 81 | 26.3 |
+| the held-up price, a late chat's claim, the exceptions for few sources, the small waits, and a stop's cost by the downlink; with `TurnPrice=0.5` | 209 | 90 | 26.9 |
+| those, early slices and standing asks | 296 | 95 | 22.4 |
+
+So the dials, which we had blamed, were innocent. Two things cost the tail.
+
+- **Probably a stop's cost by the downlink.** The slowest turns are all fast downlinks with hundreds of stops, and one cost for all ranks them below slow ones. With it and the old price, the other four rules showed no loss. We did not run it alone.
+- **The window,** which keeps every uplink busy. The typical open turn was 5 s late and not 14, but the front, which lives on idle helpers, was 144 s late and not 114.
+  [Fetching for the reply](first-copies.md) and [stops that overtake](the-slowest-turns.md) give the front its share back.
+
+With both, the stop's cost and the seed's later simplifications, p99 was at least 48.4 s by 260 s, against 45.3 and 46.1 in two runs with all the rules. The typical open turn was 11 s late and not 15, and the slowest 1% of them 67 and not 76 to 83.
+A like version that ran to 400 s gave 62 s against 67, and a mean of 17 against 22. All of `launch-night` to 150 s has the same mean as before, 8.5 s, and a worst turn of 50 against 46.
+
+| the worst excess of `stops` on virtual packets | seed 9861 | 9862 | 9863 | 9864 |
+|---|--:|--:|--:|--:|
+| with the rules, and `TurnPrice=0.8` | 11.1 | 9.2 | 9.9 | 11.3 |
+| without, at 0.5 | 6.6 | 6.9 | 11.3 | 7.9 |
+
+The mean fell from 9.0 to 6.8 s. But the simulated p99 of `real-day` rose from 14.0 to 15.4 s over three seeds, with nearly the same changes.
+
+Three more were tried, and stay. Without rare misses, the record of passed chunks and `PrefetchSlackS`, the mean of all `launch-night` to 150 s went from 8.5 to 10.9.
+Without `OverdueGain`, and with a source's rate remembered for longer, holders that had fallen silent kept a repair waiting for over 20 s, in one of the scripts.
 
 ## Wrong guesses
 

@@ -19,7 +19,7 @@ type DownloadCap struct {
 // asking for more. The cap will have caught up with that much by the time that the chunks arrive. A chat may ask one tick
 // sooner than the other classes, so that under a low cap the next chunk is always the chat's.
 func (l *downlink) creditBytes(class wire.Class) float64 {
-	aheadS := 2*l.rttS + l.DownlinkAheadS + l.heldS
+	aheadS := l.windowS()
 	if class == wire.ClassDemand {
 		aheadS += l.TickS
 	}

@@ -73,11 +73,11 @@ func (d *draft) chanceOf(index uint32) float64 {
 func (d *draft) forget() { *d = draft{chance: d.chance} }
 
 // openDrafted starts to fetch the first of a model's drafted slices, if they are worth the downlink's price. Other guesses are
-// picked by rarity, but these are needed in order. Once the downlink has DraftAheadS of work, a further one would save nothing, and the
+// picked by rarity, but these are needed in order. Once the downlink has a window of work, a further one would save nothing, and the
 // engine may yet withdraw it.
 func (p *prefetcher) openDrafted(m *model) {
 	d := p.download
-	roomBytes := p.DraftAheadS * d.link.capacity()
+	roomBytes := d.link.windowS() * d.link.capacity()
 	for _, index := range slices.Concat(m.draft.needed, m.draft.guessed) {
 		isNew := !m.held.has(index) && !m.wanted.has(index)
 		if isNew && roomBytes > 0 && m.isDueSoon(index, p.linkPrice()) {

@@ -19,8 +19,8 @@ const (
 	// priorUnusedChats is added to the number of counted chats, as if that many more had used no slice at all.
 	// So a slice that every one of a few chats has used is still not certain to be needed.
 	priorUnusedChats = 0.1
-	// listedShare is the least share of chats that must use a slice for trackers to list it.
-	listedShare = 0.25
+	// unlistedShare is the share of chats that is assumed to use a slice which trackers do not list. They list those that a quarter use.
+	unlistedShare = 0.125
 )
 
 // count says that asked of some chats (of) have used a slice. It is zero if the slice is not listed.
@@ -184,9 +184,9 @@ func (f *forecast) hazard(c count) float64 {
 // would have been worth in the layers before.
 func (f *forecast) promptChance(c count) float64 {
 	unlisted := f.scores[0]
-	unlistedChance := (unlisted.used + listedShare/2) / (unlisted.passed + 1)
+	unlistedChance := (unlisted.used + unlistedShare) / (unlisted.passed + 1)
 	if c.asked == 0 {
-		return min(unlistedChance, 1-listedShare/2)
+		return min(unlistedChance, 1-unlistedShare)
 	}
 	likelihood := func(share float64) float64 {
 		return math.Pow(share, float64(c.asked)) * math.Pow(1-share, float64(c.of-c.asked))
@@ -196,7 +196,7 @@ func (f *forecast) promptChance(c count) float64 {
 	for band, s := range f.scores {
 		share := s.shares / max(s.passed, 1)
 		if band == 0 {
-			share = min(unlistedChance, listedShare/2)
+			share = min(unlistedChance, unlistedShare)
 		}
 		weight := likelihood(share) / likelihood(c.share())
 		passed += weight * s.passed

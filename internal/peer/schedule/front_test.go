@@ -72,3 +72,21 @@ func TestOnlyARareMissGoesAheadOfOtherChats(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplysStopMayOvertakeAndAPromptsBulkMayNot(t *testing.T) {
+	const missing = 1
+	for _, replying := range []bool{true, false} {
+		l := newLone()
+		l.addVolunteer(2, 100, 1, missing)
+		l.BeginTurn()
+		l.Prompt(0, 10)
+		if replying {
+			l.Token(0)
+		}
+		l.Want(manifest.Ref{Index: missing}, wire.ClassDemand)
+		l.Act()
+		if q := (queued{Ask: last[*wire.Request](l).Asks[0]}); q.isUrgentMiss() != replying {
+			t.Errorf("the reply has begun: %t, and the ask is %+v", replying, q.Ask)
+		}
+	}
+}

@@ -31,6 +31,8 @@ type guesses struct {
 	sure bitset
 	// byWorth ranks the missing slices of likely and of the fill. A tier is nil if it has never had any.
 	byWorth [tiers]bitset
+	// foreseen is how many of the missing popular slices the turn is expected to use, besides those that it has asked for.
+	foreseen float64
 	// stopWorth is the worth of sparing a reply one stop.
 	stopWorth float64
 	// filledTiers has a bit for each tier that is not empty.
@@ -70,6 +72,7 @@ func (g *guesses) rank(held bitset) {
 		clear(tier)
 	}
 	g.filledTiers = 0
+	g.foreseen = 0
 	add := func(index uint32, c chances) {
 		tier := min(int(math.Ceil(c.worth(g.stopWorth)*tiersPerUnit)), tiers-1)
 		if g.byWorth[tier] == nil {
@@ -83,6 +86,9 @@ func (g *guesses) rank(held bitset) {
 			continue
 		}
 		c := g.forecast.chances(use.Index)
+		if !g.used.has(use.Index) {
+			g.foreseen += c.inTurn
+		}
 		if c.ever >= g.forecast.LikelyChance {
 			g.likely.add(use.Index)
 			add(use.Index, c)

@@ -61,7 +61,7 @@ func (h *hedger) moves(class wire.Class) (moves []move) {
 	}
 	soonestEndS := 0.0
 	if class == wire.ClassDemand {
-		soonestEndS = min(h.drainS(), h.StalledS)
+		soonestEndS = min(h.drainS(), stuckS)
 	}
 	if h.latest(soonestEndS) == nil {
 		return nil

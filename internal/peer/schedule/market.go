@@ -1,5 +1,7 @@
 package schedule
 
+import "github.com/kestrel-commons/kestrel/internal/wire"
+
 // Any chat is served at an idle uplink. To be served at a busy one, it needs the going rate, which is the urgency of the chats that
 // keep it busy. So a chat takes what it can from idle uplinks before it competes for the others (downlink.roomAt).
 // journal/going-rate.md says what that is worth.
@@ -8,16 +10,24 @@ package schedule
 type market struct {
 	// crowded means that most of the neighbours' uplinks are busy. Only then is a fuller uplink worth a longer queue.
 	crowded bool
+	// meanClaimS is the mean of the urgencies that the neighbours' chats last stated.
+	meanClaimS float64
 }
 
 // reprice looks at the neighbours anew.
 func (m *market) reprice(neighbours []*neighbour, busyLoad float64) {
 	busy := 0
+	var claimsS, chats float64
 	for _, n := range neighbours {
 		if n.load > busyLoad {
 			busy++
 		}
+		if n.peer.Role == wire.Chatter && n.ownClaimS() > 0 {
+			claimsS += n.ownClaimS()
+			chats++
+		}
 	}
+	m.meanClaimS = claimsS / max(chats, 1)
 	m.crowded = 2*busy > len(neighbours)
 }
 

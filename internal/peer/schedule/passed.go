@@ -26,9 +26,12 @@ func (r passRecords) expire(now instant) {
 	maps.DeleteFunc(r, func(_ manifest.Ref, record passRecord) bool { return now.since(record.at) > passedMemoryS })
 }
 
-// isScarce reports whether the other holders of a slice have much less uplink than this node, by the requester's word.
+// ampleRate returns the uplink that the other holders of some chunks need, for this node to be no longer their main source.
+func (u *uploader) ampleRate() float64 { return u.link.estimate() / 2 }
+
+// isScarce reports whether the other holders of a slice have less uplink than that, by the requester's word.
 func (u *uploader) isScarce(a *wire.Ask) bool {
-	return float64(a.ElsewhereBytesPerS) < u.link.estimate()/2
+	return float64(a.ElsewhereBytesPerS) < u.ampleRate()
 }
 
 // notPassed returns the chunks of an ask that have not been passed to a fast uplink. A seed does not count its first copy, since that
@@ -48,7 +51,7 @@ func (u *uploader) spreadOf(q *queued) (bytesPerS float64) {
 	case !u.isScarce(&q.Ask):
 		return bytesPerS
 	case u.notPassed(&q.Ask).Empty() && u.now.since(q.at) < u.StalledS:
-		return u.link.estimate() / 2
+		return u.ampleRate()
 	default:
 		return min(bytesPerS, u.typicalRate())
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// firstBackoffS is how long a source is not asked after it first fails this node. Each further failure in a row makes that four times as long.
+	// firstBackoffS is how long a source is not asked after it first fails this node.
 	firstBackoffS = 0.2
 	// maxPenalties bounds how many failures in a row are counted against a source.
 	maxPenalties = 5
@@ -99,8 +99,11 @@ func (d *downloader) promisedRate(n *neighbour) float64 {
 	if n.onLAN {
 		promised = max(n.uplink, d.UnmeasuredGain*d.link.rateToBeat())
 	}
-	return promised / float64(int(1)<<(2*n.penalties))
+	return promised / distrust(n.penalties)
 }
+
+// distrust returns how many times as slow a source is expected to be after some failures in a row, and how many times as long it is avoided.
+func distrust(penalties int) float64 { return math.Ldexp(1, 2*penalties) }
 
 // rate returns how fast a source is expected to deliver. That is its measured rate while it is in use.
 // The longer it has been idle, the more its promised rate counts instead.
@@ -253,7 +256,7 @@ func (n *neighbour) receiptDue(now instant) bool {
 func (n *neighbour) penalize(now instant) {
 	n.penalizedAt = now
 	if now >= n.backoffUntil {
-		n.backoffUntil = now.plus(math.Ldexp(firstBackoffS, 2*min(n.penalties, maxPenalties-1)))
+		n.backoffUntil = now.plus(firstBackoffS * distrust(min(n.penalties, maxPenalties-1)))
 		n.penalties = min(n.penalties+1, maxPenalties)
 	}
 }

@@ -72,5 +72,17 @@ func (s *state) stopsLeft(m *model) float64 {
 	return layers * tokensLeft * -math.Expm1(-missesPerLayer/tokensLeft) // The misses of one token in one layer make one stop.
 }
 
-// stopCostS returns what a reply in a crowd is expected to lose at each stop. The second round trip is for a lost packet.
-func (d *downloader) stopCostS() float64 { return 2*d.link.rttS + d.StopS }
+// stopCostS returns what a reply is expected to lose at each stop. A full uplink is shared equally by its connections,
+// however they rank. So the larger the part of the best uplink that this node's downlink could take, the less of it a stop fills.
+func (d *downloader) stopCostS() float64 {
+	const maxShare = 0.5 // A downlink that could take more is filled by several sources in any case.
+	fastest := d.typicalRate()
+	for _, n := range d.neighbours {
+		fastest = max(fastest, n.uplink)
+	}
+	return d.link.lossyTripS() + d.SharedStopS*min(maxShare, d.link.capacity()/fastest)
+}
+
+func (s *state) expertBytes(m *model) float64 {
+	return float64(s.Facts.Slice(m.ref(uint32(m.slices - 1))).Bytes)
+}

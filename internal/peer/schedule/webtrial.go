@@ -10,7 +10,7 @@ type webTrial struct {
 	// steps counts the measuring steps since the web server was last turned on or off. The first of them is not measured, because
 	// the sources are still adjusting.
 	steps int
-	// holdSteps is for how many measuring steps, beyond the usual two, the web server stays in use before volunteers are tried
+	// holdSteps is for how many measuring steps, beyond trialSteps, the web server stays in use before volunteers are tried
 	// alone again.
 	holdSteps int
 	// withWeb is the download rate in the last step in which the server was used.
@@ -25,6 +25,8 @@ type webTrial struct {
 
 const (
 	trialStepS = 1.5
+	// trialSteps is how many steps a trial takes: one for the sources to adjust, and one that is measured.
+	trialSteps = 2
 	// trialShare is the share of the rate with the web server that volunteers must reach alone for the server to stay spared.
 	trialShare = 0.8
 	// waitingTrialShare is the share of the rate with the web server that volunteers must reach alone, while a chat is waiting, for
@@ -64,13 +66,13 @@ func (t *webTrial) endStep(rate float64, chatWaits bool) {
 	case t.steps == 1:
 	case !t.sparing:
 		t.withWeb = rate
-		if t.steps >= 2+t.holdSteps {
+		if t.steps >= trialSteps+t.holdSteps {
 			t.sparing = true
 			t.steps = 0
 		}
 	case rate < enough:
 		// If volunteers had kept up for many steps, one slow step is probably a passing trouble, so the next trial comes sooner.
-		lostSteps := 2 * (1 - rate/t.withWeb)
+		lostSteps := trialSteps * (1 - rate/t.withWeb)
 		t.sparing = false
 		t.holdSteps = int(lostSteps/trialCost) / (t.steps - 1)
 		t.steps = 0

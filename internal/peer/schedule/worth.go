@@ -23,6 +23,14 @@ func (c chances) worth(stopWorth float64) float64 { return c.inTurn + c.inReply*
 // prompting reports whether a turn is under way, and has not written a token yet.
 func (t *turn) prompting() bool { return t.inProgress() && !t.replying() }
 
+// waitsForOrigin reports whether a prompt is later than its neighbours, and is held up by slices that have yet to leave their origin.
+// No volunteer can shorten that wait, and it can never be made up. So the chat fetches for its reply meanwhile, as urgently as for
+// its prompt and at any volunteer. See journal/first-copies.md.
+func (p *prefetcher) waitsForOrigin() bool {
+	t := &p.download.turn
+	return p.now.since(t.atOriginAt) < resurveyS && t.prompting() && t.finalLateS() >= p.market.meanClaimS
+}
+
 // linkPrice returns the price of this node's own downlink. Between turns it is free. During a turn, a part of a guess that is
 // asked for in a gap arrives together with the chunks that the chat awaits next.
 func (p *prefetcher) linkPrice() float64 {
@@ -34,6 +42,9 @@ func (p *prefetcher) linkPrice() float64 {
 
 // price returns the least worth at which a source is asked for bytes that may be of no use.
 func (p *prefetcher) price(n *neighbour) float64 {
+	if !n.isOrigin() && p.waitsForOrigin() {
+		return p.HeldUpPrice
+	}
 	if p.isSpare(n) {
 		return p.linkPrice()
 	}

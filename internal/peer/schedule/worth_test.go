@@ -83,3 +83,71 @@ func TestOnlyInACrowdDoesAChatAskFarMoreThanItsDownlinkNeeds(t *testing.T) {
 		t.Errorf("it asked idle sources for %d chunks, and busy ones for %d", idle, busy)
 	}
 }
+
+func TestAFastDownlinkExpectsToLoseMoreAtEachStop(t *testing.T) {
+	stopsS := func(downChunksPerS float64) float64 {
+		l := newLone()
+		l.governed = LinkRates{DownCapacityBytesPerS: downChunksPerS * loneChunkBytes}
+		l.pass(time.Millisecond)
+		l.Receive(other, &wire.Have{UpBytesPerS: 1000 * loneChunkBytes})
+		l.Counted(0, []wire.Demand{{Index: 1, Asked: 5, Of: 10}})
+		l.BeginTurn()
+		l.Prompt(0, 20)
+		l.Want(manifest.Ref{Index: 1}, wire.ClassDemand)
+		l.pass(time.Millisecond)
+		return l.download.stopsLeft(l.models[0]) * l.download.stopCostS()
+	}
+	if fast, slow := stopsS(500), stopsS(50); fast < 1.3*slow {
+		t.Errorf("a fast downlink expects to lose %.2f s, and a slow one %.2f s", fast, slow)
+	}
+}
+
+func TestASlowDownlinkClaimsWhatItWillLoseInBulk(t *testing.T) {
+	// claimS returns the urgency of a prompt that has not waited yet, and that needs 400 chunks now and some popular slices later.
+	claimS := func(downChunksPerS float64, popular uint32) float64 {
+		l := newLone()
+		l.NewcomerS = 0
+		l.LeaderS = 0
+		l.governed = LinkRates{DownCapacityBytesPerS: downChunksPerS * loneChunkBytes}
+		l.pass(time.Millisecond)
+		l.BeginTurn()
+		l.Prompt(0, 10)
+		var demand []wire.Demand
+		for i := range popular {
+			demand = append(demand, wire.Demand{Index: 63 - 2*i, Asked: 24, Of: 24})
+		}
+		l.Prefetch(0, demand)
+		for i := range uint32(10) {
+			l.Want(manifest.Ref{Index: 1 + 2*i}, wire.ClassDemand)
+		}
+		l.Receive(other, &wire.Have{Whole: []uint32{1}})
+		l.Act()
+		return float64(last[*wire.Request](l).UrgencyMs) / 1000
+	}
+	fast, slow, longer := claimS(100, 0), claimS(10, 0), claimS(10, 10)
+	if fast <= 0 || slow < 9*fast || longer < 1.5*slow {
+		t.Errorf("a fast downlink claims %.1f s, a slow one %.1f s, and with twice as much to fetch %.1f s", fast, slow, longer)
+	}
+	if crawling, most := claimS(1, 20), DefaultTuning().HeavyGapS; crawling > most {
+		t.Errorf("a downlink that needs 20 minutes claims %.0f s, and is doubted from %.0f s on", crawling, most)
+	}
+}
+
+func TestAChunkThatWaitsAtABusySourceIsNotMovedInBulk(t *testing.T) {
+	for waited, moved := range map[time.Duration]bool{5 * time.Second: false, 15 * time.Second: true} {
+		l := newLone()
+		l.governed = LinkRates{DownCapacityBytesPerS: 10 * loneChunkBytes}
+		busy := l.addVolunteer(2, 10, 1, 1)
+		for i := range uint32(20) {
+			l.Want(manifest.Ref{Index: 1 + 2*i}, wire.ClassDemand)
+		}
+		l.pass(time.Millisecond)
+		l.Receive(busy.peer.ID, &wire.Ping{Reply: true})
+		l.runLate(waited, 0)
+		l.addVolunteer(3, 10, 1, 1)
+		l.runLate(time.Second, 0)
+		if cancelled := busy.cancelledChunks > 0; cancelled != moved {
+			t.Errorf("after %v, the source has lost an ask: %t", waited, cancelled)
+		}
+	}
+}
