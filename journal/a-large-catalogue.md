@@ -45,7 +45,7 @@ The cost: whoever steals `invites/batch.key` can make enrolled invites that no c
 ## What stands in the way
 
 - A newcomer still gets every entry. Less would need proofs of inclusion, and every reader of the catalogue would have to tell "not listed" from "not fetched".
-- Revocations are listed one by one, 3,200 at most. Revoking a whole batch frees nothing yet.
-- A theft's charter lists every genuine version. Beyond about 500 models it no longer fits the notice for peers that are shut out, which then do not hear of the theft.
+- Revocations are listed one by one, 3,200 at most, which is all that protocol 14 takes, and what fits beside the models and a theft. Revoking a whole batch frees its entries, and the error says so.
+- A theft's charter lists every genuine version. Beyond about 500 models it does not fit the notice for peers that are shut out, so they get a short one, and distrust every version. A larger notice would be 490 kB at each redial of each revoked member, and hashes cut to 8 bytes could be ground against.
 - A donor holds every manifest, and one with `--only` names all other models in each report.
 - A member passes a catalogue of over 256 kB to a stand-in only if that asks, so news spreads more slowly with no tracker.

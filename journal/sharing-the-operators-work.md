@@ -13,13 +13,13 @@ The swarm's newer catalogue is the operator's own or a thief's, and nothing tell
 | Take it, and forget that. | A thief's model would be declared genuine. |
 | **Take it if the folder looks restored, and keep what it had before.** | The answer to a theft undoes the changes, as it did when they were never taken. After a week it asks instead, since the operator may rely on them by then. |
 
-A disk that is rolled back to a snapshot shows no sign, and still needs `catch-up`. So does a folder that signed before it heard from the swarm, or since it last took changes: at first the operator's own ban could come between two takings, and was undone with them.
+A disk that is rolled back to a snapshot shows no sign, so now [every start counts as a restore](every-start-is-a-restore.md). `catch-up` is still needed in a folder that signed before it heard from the swarm, or since it last took changes: at first the operator's own ban could come between two takings, and was undone with them.
 
 ## Publishers
 
 Publishers' own signatures would have made the catalogue a union of records, which [did not pay](catalogue-as-records.md). So a publisher is an invite with some names, the handshake proves it, and the seed signs. Revocation, forks and thefts need nothing new.
 The price is that nobody can publish while the operator's machine is down.
-At first a restored `host` signed at once, and an outside test had a revoked publisher replace a model with it. Now it waits for one change by the operator. A disk snapshot shows no sign, and waits only for its tracker to catch up.
+At first a restored `host` signed at once, and an outside test had a revoked publisher replace a model with it. Now it waits for one change by the operator, and after any other start for two donors.
 
 The publisher's machine is no new kind of seed. Its donor imports the file, and an import is never an anchor. It gets none of a seed's rules for a launch, and what that costs a crowd has not been measured.
 

@@ -1,0 +1,45 @@
+# What a server may do before it has heard from the swarm
+
+**Decision, which stands.** Every start of a server counts as a restore, until two donors have borne its folder out, or the operator has said there who may do what. Until then it signs for no publisher, and `host` takes any newer catalogue. A takeover asks every donor that it knows, and stops if nobody answers.
+What is signed all the same in a stale folder is suspended as soon as the swarm is heard, and taken back by the join.
+
+## The problem
+
+[An outside check](outside-check-7.md) left two wrong answers open. A server on a rolled-back disk signed for a publisher whom the operator had revoked, since a snapshot keeps the file times by which a restore is noticed, and the publisher's own donor was enough for the tracker to catch up. And a successor that had been away began from its old catalogue.
+
+The first fix of the second, 4f1a88c6, listed the models before the takeover. That asks the trackers and the seeds, which are gone whenever a takeover is needed, and it succeeds if nobody answers. Its test had left the old server running.
+
+## What cannot be fixed
+
+Take two histories. In one, the server is switched off and on. In the other, its disk is copied, the operator revokes a publisher, and the copy is put back. Afterwards every byte on the server is the same in both.
+If the members who heard of the revocation are away, so is every message that it gets: donors that were off at the time, or that the publisher has made with the public invite, say the same in both. So a server that ever signs after an unattended restart also signs in the second history.
+A majority does not help while names are free. The same holds for a successor, and for [a tracker's confirmation](when-a-catalogue-is-confirmed.md).
+
+So the choice is how much evidence to ask for, and what to do when it was wrong.
+
+## The options
+
+None has a speed. Each was judged by the histories that it gets wrong.
+
+| a restarted server signs for a publisher | wrong when | cost |
+|---|---|---|
+| once its tracker has caught up (before) | no informed member connects within 25 s of the publisher's donor | none |
+| once its tracker is sure | none connects within two minutes | none |
+| **once the tracker is sure, and has two donors** | that, and a second donor is stale or false | A swarm with one donor needs the operator after each start. |
+| only after a command by the operator | a running machine's memory is rolled back too | Every reboot stops all publishers until the operator is back, which is what they were meant to spare. |
+| by a counter outside the data folder | the whole machine is rolled back | |
+
+A folder that does look copied keeps the fourth rule, since it has the evidence.
+
+| a successor whom nobody answers | |
+|---|---|
+| goes on (before) | Newcomers got a withdrawn model. The donors that knew better refused the takeover, and so never talked to the new tracker. |
+| **stops, unless forced** | A swarm in which nobody answers has little to take over. After `--force`, a donor that refuses the catalogue tells the tracker that it names, which suspends the version and asks for `catch-up`. |
+
+Joining such a fork without the operator was not built. It would sign on the swarm's word, and the suspension already prevents the wrong answer.
+
+## Wrong guesses
+
+- **That `host` could simply take a newer catalogue at each start.** A theft while the server is off then looked like a rollback, and raised no alarm. Now `/healthz` reports such changes until the operator has accepted them, unless the folder looked copied. Commands warn where they used to refuse, and `rotate-key --stolen` undoes the changes.
+- **That any change of the folder shows the operator's hand.** The seed signs its own address and interim catalogues, and a publisher's donor can bring a catalogue that is newer than the snapshot but older than the revocation. So only a new nonce counts, and one that came from the swarm does not.
+- **That this rule would make the detection of restores needless.** See [what each mechanism is for](what-the-forks-code-buys.md).
