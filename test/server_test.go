@@ -330,10 +330,14 @@ func awayHeir(t *testing.T) (s *swarm, heir, peer *machine, peersDonor *daemon) 
 
 func TestASuccessorThatWasAwayAsksTheDonorsWhenTheServerIsGone(t *testing.T) {
 	t.Parallel()
-	_, heir, _, _ := awayHeir(t)
+	s, heir, peer, _ := awayHeir(t)
 	heir.run("successor", "--take-over", "127.0.0.1:1")
-	if c, err := folderOf(t, heir).Catalog(); err != nil || len(c.Models) > 0 {
+	c, err := folderOf(t, heir).Catalog()
+	if err != nil || len(c.Models) > 0 {
 		t.Errorf("the successor lists %v: %v", c.Models, err)
+	}
+	if told := s.heard(peer, wire.Donor); told.Stamp() != c.Stamp() {
+		t.Errorf("the donor, which has no reason to dial the successor, has version %d", told.Version)
 	}
 }
 

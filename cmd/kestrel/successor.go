@@ -116,11 +116,11 @@ func actAsSuccessor(ctx context.Context, env *environment, address string, force
 		return errors.New("no tracker, seed or donor answers, so this machine may lack the swarm's latest bans and withdrawals, and a takeover would undo them; " +
 			"`kestrel join` with a new invite from any donor, and try again. If every other member is gone, add --force")
 	}
-	folder, err := hosting.TakeOver(env.dir, joined, newest, key, address)
+	folder, err := hosting.TakeOver(ctx, env.dir, joined, newest, key, address)
 	if err != nil {
 		return err
 	}
 	env.note("You run this swarm now, and %s is your root key. Start `kestrel host`, which names the models to publish again; `kestrel export` saves their files. "+
-		"Then run `kestrel join` here with this invite, so that your donor tells the others:", folder.RootPath())
+		"Then run `kestrel join` here with this invite, so that your own donor follows too:", folder.RootPath())
 	return reportOwnInvite(env, folder)
 }

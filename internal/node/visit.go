@@ -119,9 +119,8 @@ func askCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Si
 	return heard, nil
 }
 
-// AskStandIns asks seeds and donors for their catalogues. It returns an entry for each that answers, which is nil unless that one's
-// catalogue is later than a version. They have not been verified.
-func AskStandIns(ctx context.Context, ticket catalog.Signer, peers []wire.Peer, version uint64) (envelopes [][]byte, _ error) {
+// VisitStandIns calls standin.SwapCatalogs for some seeds and donors. It returns the result of each that answers.
+func VisitStandIns(ctx context.Context, ticket catalog.Signer, peers []wire.Peer, version uint64, offered []byte) (envelopes [][]byte, _ error) {
 	const askedAtOnce = 64
 	host, err := temporaryHost("", ticket, nil)
 	if err != nil {
@@ -133,7 +132,7 @@ func AskStandIns(ctx context.Context, ticket catalog.Signer, peers []wire.Peer, 
 	asking.SetLimit(askedAtOnce)
 	for _, p := range peers {
 		asking.Go(func() error {
-			envelope, err := standin.AskCatalog(ctx, host, p, version)
+			envelope, err := standin.SwapCatalogs(ctx, host, p, version, offered)
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {

@@ -139,7 +139,7 @@ func (l *link) dialAndServe() error {
 func (l *link) askSuccessor(id wire.PeerID) error {
 	cfg := l.client.cfg
 	successor := wire.Peer{ID: id, Role: wire.Seed, Reach: wire.ReachDialable, Addrs: l.peer.Addrs}
-	envelope, err := AskCatalog(l.ctx, cfg.Host, successor, cfg.Metadata.Catalog().Version)
+	envelope, err := SwapCatalogs(l.ctx, cfg.Host, successor, cfg.Metadata.Catalog().Version, nil)
 	if envelope == nil {
 		return err
 	}
@@ -313,8 +313,9 @@ func (l *link) lookup(ctx context.Context, query *wire.Lookup) [][]wire.Source {
 	return lists
 }
 
-// AskCatalog returns a stand-in's catalogue, unverified, or nil if that is no later than a version.
-func AskCatalog(ctx context.Context, host *network.Host, peer wire.Peer, version uint64) (envelope []byte, _ error) {
+// SwapCatalogs returns a stand-in's catalogue, unverified, or nil if that is no later than a version. It first gives the stand-in
+// the offered one, unless that is nil or too long.
+func SwapCatalogs(ctx context.Context, host *network.Host, peer wire.Peer, version uint64, offered []byte) (envelope []byte, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, wire.Silence)
 	defer cancel()
 	conn, err := host.Dial(ctx, peer, network.StandIn, network.DialOptions{})
@@ -322,7 +323,11 @@ func AskCatalog(ctx context.Context, host *network.Host, peer wire.Peer, version
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	if err := wire.Write(conn, &wire.Attach{Role: wire.Chatter, CatalogVersion: version}); err != nil {
+	var messages []wire.Message
+	if offered != nil && len(offered) <= maxOfferedBytes {
+		messages = append(messages, &wire.Catalog{Envelope: offered})
+	}
+	if err := wire.Write(conn, append(messages, &wire.Attach{Role: wire.Chatter, CatalogVersion: version})...); err != nil {
 		return nil, err
 	}
 	r := wire.NewReader(conn)

@@ -80,9 +80,6 @@ func (r *reporter) attachment() []wire.Message {
 
 // newerCatalog returns the node's catalogue if the stand-in's is older, as a seed's is after a restore from a backup.
 func (r *reporter) newerCatalog() []wire.Message {
-	// The catalogue is sent only if it fits in one message, with a margin of a few bytes for the field that gives its
-	// length.
-	const maxEnvelopeBytes = maxMemberFieldBytes - 16
 	c := r.client
 	c.mu.Lock()
 	attached := r.attached
@@ -91,7 +88,7 @@ func (r *reporter) newerCatalog() []wire.Message {
 	version := c.cfg.Metadata.Catalog().Version
 	envelope := c.cfg.Metadata.Envelope()
 	needsIt := attached && version > max(theirs, r.offered)
-	if !needsIt || len(envelope) > maxEnvelopeBytes {
+	if !needsIt || len(envelope) > maxOfferedBytes {
 		return nil
 	}
 	r.offered = version

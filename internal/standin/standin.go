@@ -66,6 +66,9 @@ func (cfg Config) countedHolders(ref manifest.Ref) []wire.Source {
 // maxMemberFieldBytes bounds a message from a member. It allows for the catalogue of some 400 models.
 const maxMemberFieldBytes = 256 << 10
 
+// maxOfferedBytes is the longest catalogue that fits in such a message, with the field that gives its length.
+const maxOfferedBytes = maxMemberFieldBytes - 16
+
 // writeBytes is the most that is written under one deadline.
 const writeBytes = 64 << 10
 
