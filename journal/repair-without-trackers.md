@@ -50,7 +50,29 @@ The best that a deputy could be is a second tracker that is already running. So 
 The tracker did worse, and held the mean near three copies. The likely cause is that its trials of new donors, and its waits for absent ones, run on real clocks, while this churn is 180 times too fast.
 So this shows that donors need no deputy to keep their copies. It does not show that a tracker is worse at a real pace. Seed 12 also ran on more crowded cores.
 
-## The result
+### With a successor
+
+[A successor](sharing-the-operators-work.md) gives back what donors alone lack. Twelve enrolled donors held 215 slices, on the real programs, on loopback and two busy cores. The successor's donor was switched off, the operator withdrew a model and made a ban, and then `host` and two more donors were killed.
+
+| | seed 21 | seed 22 |
+|---|---|---|
+| slices with two copies: at once; 200 s later, with no tracker | 14; 0 | 2; 0 |
+| `--take-over`, which kept the withdrawal and the ban | 4.1 s | 3.7 s |
+| the new tracker counts all ten donors, with five copies | 31 s | 31 s |
+| `leave`; a newcomer's reply; the withdrawn model | 10 s; right; refused | 10 s; right; refused |
+
+So a deputy would add only `status`, `leave` and relays between the operator's loss and the takeover.
+
+The first such runs failed. A donor heard of a takeover only from its two stand-ins, so none of nine had after 100 s. The test of a takeover among four donors also failed, once in 20 runs. Two changes each mend that alone, on seed 21, and both stay:
+
+| change | all nine follow within | needs |
+|---|---|---|
+| the command tells the donors that it remembers | 3 s of the new `host` | a catalogue under 256 KiB |
+| a roll call asks a donor that has a tracker for its catalogue | 15 s | that the successor's donor meets another |
+
+A donor that the seed had filled might remember nobody, so where there is a successor, donors ask a tracker for some peers every hour.
+
+## The result of the roll call
 
 The real programs ran on loopback, each in a /24 of its own, on three busy cores. There were 40 donors with room for ten copies in all, and 1,005 slices. From the moment that `host` was killed, one donor was killed every 3.3 s,
 which is 15% in an "hour" of 20 s. A new one joined in its place, by an invite that a random donor had just printed, and that named only that donor. The programs' own clocks were not sped up, so their 150 s of settling is over seven such hours.

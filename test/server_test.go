@@ -255,6 +255,10 @@ func TestASuccessorTakesOverASwarmWhoseServerIsGone(t *testing.T) {
 	s.operator.run("ban", "198.51.100.0/24")
 	s.operator.run("successor", key)
 	eventually(t, "the heir has heard", func() bool { return s.heard(heir, wire.Donor).Version == s.catalog().Version })
+	eventually(t, "the heir knows another donor", func() bool {
+		known := node.RememberedPeers(filepath.Join(heir.data, wire.Donor.String()), s.invite.Root)
+		return slices.ContainsFunc(known, func(p wire.Peer) bool { return p.Role == wire.Donor && p.Reach == wire.ReachDialable })
+	})
 	s.seed.kill()
 	s.tracker.kill()
 

@@ -114,6 +114,7 @@ func (c *Client) Run(ctx context.Context) error {
 	defer c.cfg.Holdings.Watch(c.noteChange)()
 	if c.role == wire.Donor {
 		running.Go(func() { c.collectManifests(ctx) })
+		running.Go(func() { c.keepMeetingDonors(ctx) })
 	}
 	for {
 		var next <-chan time.Time

@@ -35,6 +35,8 @@ const (
 	settleRounds = 30
 	// drawRounds is how long the donors use one draw of lots.
 	drawRounds = 12
+	// askRounds is the least time between two requests for a catalogue.
+	askRounds = 4
 	// distrustRounds is how long a donor that has failed a proof does not count.
 	distrustRounds = 120
 	ticksPerRound  = 20
@@ -81,7 +83,9 @@ type RollCall struct {
 	upload *network.Cap
 	// visits limits the visits that each subnet may pay.
 	visits *network.SubnetLimiter
-	own    ownHoldings
+	// askings limits how often the donor asks one that has a tracker for its catalogue.
+	askings *rate.Limiter
+	own     ownHoldings
 
 	mu sync.Mutex
 	// roster is nil while the donor has a tracker.
@@ -93,7 +97,10 @@ func New(cfg Config) *RollCall {
 	cfg.Round = cmp.Or(cfg.Round, DefaultRound)
 	// One subnet may have a whole swarm, which visits about as often as a round allows.
 	perS := rate.Limit(4 * donorsPerRound / cfg.Round.Seconds())
-	return &RollCall{cfg: cfg, id: cfg.Host.Self().ID, upload: network.NewCap(cfg.Upload), visits: network.NewSubnetLimiter(perS, 4*donorsPerRound)}
+	return &RollCall{
+		cfg: cfg, id: cfg.Host.Self().ID, upload: network.NewCap(cfg.Upload), visits: network.NewSubnetLimiter(perS, 4*donorsPerRound),
+		askings: rate.NewLimiter(rate.Every(askRounds*cfg.Round), 1),
+	}
 }
 
 // Run answers other donors' visits, and keeps a roll call whenever the donor has no tracker, until ctx ends.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/standin"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -37,6 +38,13 @@ func (c *RollCall) visit(ctx context.Context, r *roster, to contact) {
 		c.cfg.Log.Debug("could not count another donor's copies", "peer", to.ID, "error", err)
 	}
 	r.noteDial(to, a, err, time.Now())
+	// A donor that has a tracker may have heard of a move or a takeover, and this one's stand-ins may all be as cut off as it is.
+	if err == nil && a.HasTracker && c.askings.Allow() {
+		envelope, _ := standin.SwapCatalogs(ctx, c.cfg.Host, to.Peer, c.cfg.Metadata.Catalog().Version, nil) // Another visit asks again.
+		if envelope != nil {
+			_, _ = c.cfg.Metadata.Offer(envelope) // A forged one is dropped.
+		}
+	}
 }
 
 func (c *RollCall) dialAndTalk(ctx context.Context, r *roster, to contact) (*account, error) {
