@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,8 +42,10 @@ type crowd struct {
 	members []atomic.Pointer[member]
 	// lookupRate holds the bits of a float64: how many lookups each member makes in a second.
 	lookupRate atomic.Uint64
-	tally      tally
-	fail       context.CancelCauseFunc
+	// ringing holds a context.CancelCauseFunc for each pair of members between which a call is under way.
+	ringing sync.Map
+	tally   tally
+	fail    context.CancelCauseFunc
 }
 
 // beCrowd writes a line of figures every second, until ctx ends. Each number that it reads
@@ -69,7 +72,11 @@ func beCrowd(ctx context.Context, o options, in io.Reader, out io.Writer) (err e
 	go c.each(running, c.lookups, (*member).lookUp)
 	go c.each(running, c.steadily(demandsPerS), (*member).askDemand)
 	go c.each(running, c.steadily(neighboursPerS), (*member).askNeighbours)
-	go c.each(running, c.steadily(callsPerS), (*member).call)
+	calls := callsPerS
+	if o.release {
+		calls = releaseCallsPerS
+	}
+	go c.each(running, c.steadily(calls), (*member).call)
 	go c.each(running, c.steadily(departuresPerS), func(m *member, _ time.Time) {
 		if c.members[m.slot].CompareAndSwap(m, nil) {
 			m.leave()

@@ -37,11 +37,11 @@ const (
 	leastUse   = 0.3
 )
 
-// A chat asks for neighbours as often as one in the simulation does. It calls peers behind NAT as often as its limit on dials allows.
-const (
-	chatNeighboursPerS = 0.16
-	chatCallsPerS      = 0.42
-)
+// chatNeighboursPerS is how often a chat asks for neighbours, as in the simulation.
+const chatNeighboursPerS = 0.16
+
+// releaseCallsPerS is the rate at which each peer calls one behind NAT. It is as if every dial at the simulation's peak were a call.
+const releaseCallsPerS = 7100.0 / 23_000
 
 // arrival returns when peer n comes for the release, which may be before the crowd began. It is zero for a peer that was there already.
 func (c *crowd) arrival(n int) time.Time {
@@ -132,11 +132,6 @@ func (m *member) chat(needed []manifest.Ref, perSlice time.Duration) {
 	// A real chat, too, begins by getting its model's manifest from a tracker. If that fails, the lookups show it.
 	_, _ = m.client.Model(m.ctx, releaseName)
 	defer pager.NewPrefetcher(noExchange{}, m.client).Start(m.model.ID())()
-	sometimes := func(perS float64, do func(time.Time)) {
-		if rand.Float64() < perS*perSlice.Seconds() {
-			go do(time.Now())
-		}
-	}
 	due := time.Now()
 	sought := 0
 	for i, ref := range needed {
@@ -144,8 +139,9 @@ func (m *member) chat(needed []manifest.Ref, perSlice time.Duration) {
 			sought = min(i+lookupSlices(), len(needed))
 			go m.seek(needed[i:sought], due)
 		}
-		sometimes(chatNeighboursPerS, m.askNeighbours)
-		sometimes(chatCallsPerS, m.call)
+		if rand.Float64() < chatNeighboursPerS*perSlice.Seconds() {
+			go m.askNeighbours(time.Now())
+		}
 		due = due.Add(perSlice)
 		if !ctxtime.Sleep(m.ctx, time.Until(due)) {
 			return

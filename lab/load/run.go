@@ -338,9 +338,11 @@ func (t *trial) measureLookups(ctx context.Context, span time.Duration) (m measu
 	}
 	span = time.Duration(to-from) * time.Second
 	m.figures = t.timeline.between(from, to)
-	fmt.Fprintf(t.out, "%d peers, %.0f lookups and %.0f calls a second: p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms; failed: %d; cores: %.2f\n",
-		m.InTouch, float64(m.Waits.count())/span.Seconds(), float64(m.Calls)/span.Seconds(),
+	fmt.Fprintf(t.out, "%d peers, %.0f lookups a second: p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms; failed: %d; cores: %.2f\n",
+		m.InTouch, float64(m.Waits.count())/span.Seconds(),
 		m.Waits.quantileMs(0.5), m.Waits.quantileMs(0.99), m.Waits.quantileMs(0.999), m.Waits.quantileMs(1), m.Failed, m.cores)
+	fmt.Fprintf(t.out, "%.0f calls a second: p50 %.1f ms, p99 %.1f ms; lost: %d\n",
+		float64(m.Calls.count())/span.Seconds(), m.Calls.quantileMs(0.5), m.Calls.quantileMs(0.99), m.LostCalls)
 	return m, nil
 }
 
