@@ -131,13 +131,30 @@ The seed took 2 cores and 620 MB for 4,000 QUIC connections, and held its lock 4
 Each machine started it as soon as its own part of the first run had ended, and all then waited in silence for eleven minutes, on 368 cores. We infer that some had connected to a machine that was still ending the first run, on the same port.
 The first meeting now has a time limit. Look at a run's first lines before you leave it.
 
-**The load test cannot offer 7,100 calls a second on one machine.** With that rate (48879465) on 32 cores, lookups' p99 passed a second at about 14,000 peers, or 4,300 calls a second, and the run fell apart.
-Whole processes of the crowd then missed their reports, so we take it that they, which make both ends of every handshake, ran out of CPU before the trackers did. We did not measure that, nor run the old rate on that machine.
-The rate is back at 1,070. The real peers are the better evidence: at 13,200 dials a second, direct ones included, the busiest tracker used one core.
+**The load test could not offer 7,100 calls a second** while each ended in a handshake. [They now end at the introduction](calls-in-the-load-test.md).
+
+## With no tracker at all
+
+While the trackers were dead, the crowd of 6,000 went on at half its rate. The seed lost two thirds of its neighbours, and each donor dialled 15 times a second. We suspected the roll call, which begins long before it may copy anything.
+
+We shrank that swarm to fit three cores: 90 chatters and 40 donors, on a ninth of the links' rates. A trial build let the seed have 60 connections and 30 members, and a donor 2 members.
+All trackers were killed at 18 s. The figures are means from 30 to 60 s, of one run each, with hardly any late packets.
+
+| | the chatters receive, kB/s | their dials a second | the donors' | the donors' cores | the seed's neighbours at the end |
+|---|--:|--:|--:|--:|--:|
+| no kill | 309 | 68 | 22 | 0.36 | 58 |
+| the trackers die | 261 | 175 | 126 | 0.78 | 22 |
+| with no roll call | 273 | 164 | 40 | 0.46 | 19 |
+| with no stand-ins either | 265 | 86 | 25 | 0.25 | 58 |
+
+**So the roll call is not the cause, and nothing was changed.** The rate falls by 14% with neither mechanism, and by 16% with both. The stand-ins do take the seed's neighbours, but it sent at its full rate all the same.
+What the two cost is processor time, a third more than with trackers. That is a hundredth of a core on a real donor, but the large run's machines were 90% busy already, and we take that to have halved its rate.
+The small swarm cannot prove it, since there everybody knows half of the others. Nor did we find what the 14% is. Donors get no orders for a model that is still leaving the seed, which is our guess.
 
 ## What stands in the way
 
 - **Queues and last chunks** are nine tenths of the typical excess, while two thirds of the uplinks are unused. That is the scheduler's problem, and not the servers'.
-- **The seed's next limit** is `uplink.admit`, which visits every connection that is writing at each event. It took two thirds of the lock's time in the run with QUIC. Tiny chunks make reservations lapse early, so real ones may not show it.
-- **With no tracker at all,** the crowd of 6,000 went on at half its rate. The seed lost two thirds of its neighbours, and each donor dialled 15 times a second. We suspect stand-ins' connections, and the roll call, which begins long before it may copy anything.
+- **The seed's `uplink.admit`** took two thirds of the lock's time in the run with QUIC, since it visited every connection that was writing, at each event. First copies that overtake had since made it do so once for each of those.
+  With 2,000 lapsed writers and 100 on time, a decision took 0.24 ms, or 30 ms for a first copy. Asking once, and stopping when the newest writers have filled the link, makes that 0.010 and 0.024 ms. No crowd has run since.
+- **The target has run once.** `lab/fleet/target.sh` repeats it with the seed killed at 120 s.
 - **A clean p99** needs about twice the cores. Real slices at this size would move 190 TB.

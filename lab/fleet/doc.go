@@ -10,9 +10,8 @@
 // the time went, and writes the lab's report and course.txt. It fails if a reply was wrong, a turn failed, a node crashed, or over
 // 1% of the packets were 50 ms late. The machines trust whoever reaches their ports, so keep those on a private network.
 //
-// The target took 44 machines of 8 cores, and four of 4 for the servers. Put -data in memory, or all nodes share one disk's journal:
-//
-//	fleet play -scenario scenarios/target.yaml -idle 10000 -apart 4 -kill 0@480+20 -kill 1@480+20 ...
+// The target took 44 machines of 8 cores, and four of 4 for the servers. Put -data in memory, or all nodes share one disk's journal.
+// The script target.sh does that. The scenario testdata/stampede.yaml fills the seed's connections with 20 machines, in five minutes.
 //
 // Every node is a process with the product's packages and default settings, and has a /24 of its own. The nodes of a machine share
 // a network namespace, whose only way out is a tun device. The carrier takes their packets from it, gives them the links' rates,
