@@ -94,16 +94,28 @@ func (r *birthdayRation) allowRound() bool {
 // BirthdayReach returns the reach of the peers with which the Host could make a birthday punch now, or zero if there are none.
 func (h *Host) BirthdayReach() wire.Reach {
 	ration := h.connector.birthdays
-	if ration == nil || !ration.isReady() {
+	if ration == nil || !ration.isReady() || h.connector.trackerOverUDP() == nil {
 		return 0
 	}
 	switch own := h.Self().Families().IPv4; {
-	case own == wire.ReachSymmetric && !h.connector.udpIsBlocked():
+	case own == wire.ReachSymmetric:
 		return wire.ReachCone
 	case own == wire.ReachCone && transport.CanLimitHops:
 		return wire.ReachSymmetric
 	}
 	return 0
+}
+
+// trackerOverUDP returns a tracker that is in touch and sees this node's UDP address, or nil.
+func (cn *connector) trackerOverUDP() channel {
+	cn.host.mu.Lock()
+	defer cn.host.mu.Unlock()
+	for _, session := range slices.Concat(cn.trackerChannels()) {
+		if session.(*TrackerSession).overUDP {
+			return session
+		}
+	}
+	return nil
 }
 
 // mayMeetByBirthday reports whether a birthday punch could be made now with a peer that has a reach over IPv4.
@@ -122,18 +134,15 @@ func (cn *connector) isBeyondRouter(ip netip.Addr) bool {
 // dialBirthday connects to a peer by a birthday punch.
 func (cn *connector) dialBirthday(ctx context.Context, to wire.Peer) (*transport.Stream, error) {
 	theirs := to.Families().IPv4
-	if !cn.mayMeetByBirthday(theirs) || !cn.birthdays.begin() {
+	tracker := cn.trackerOverUDP()
+	if tracker == nil || !cn.mayMeetByBirthday(theirs) || !cn.birthdays.begin() {
 		return nil, errNoRation
 	}
 	defer cn.birthdays.end()
-	trackers, err := cn.channels(ctx)
-	if err != nil {
-		return nil, err
-	}
 	// Only one tracker is asked. Most refusals are the peer's own, and asking the others would keep the ration busy for nothing.
 	c := cn.calls.place(to.ID, 1)
 	defer cn.calls.hangUp(c)
-	_, r, err := cn.ring(ctx, c, trackers[:1], &wire.Call{Peer: to.ID, Way: wire.WayPunch, BirthdayReach: theirs})
+	_, r, err := cn.ring(ctx, c, []channel{tracker}, &wire.Call{Peer: to.ID, Way: wire.WayPunch, BirthdayReach: theirs})
 	if err != nil {
 		return nil, err
 	}

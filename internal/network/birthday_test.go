@@ -47,6 +47,8 @@ func TestWhoHasARationOfBirthdayPunches(t *testing.T) {
 	}
 }
 
+var trackerOfSymmetricHost = wire.PeerID{9}
+
 // symmetricHost returns a Host that takes itself to be behind a symmetric NAT at 203.0.113.1, and has a ration of birthday punches.
 // It is paused, so that it sends nothing.
 func symmetricHost(t *testing.T) *Host {
@@ -55,6 +57,7 @@ func symmetricHost(t *testing.T) *Host {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.reach.self = wire.Peer{ID: h.id, Reach: wire.ReachSymmetric}
+	h.links[trackerOfSymmetricHost] = &TrackerLink{session: &TrackerSession{overUDP: true, heard: time.Now().Add(time.Hour)}}
 	h.reach.public = netip.MustParseAddr("203.0.113.1")
 	return h
 }
@@ -71,6 +74,14 @@ func TestOnlyWeightsAreWorthABirthdayPunch(t *testing.T) {
 	h.connector.calls.rememberFailure(cone.ID)
 	if h.ReachesForWeights(cone) {
 		t.Error("a punch that has just failed would be tried again")
+	}
+}
+
+func TestNoBirthdayPunchIsCountedOnWithoutATracker(t *testing.T) {
+	h := symmetricHost(t)
+	h.links[trackerOfSymmetricHost].session.heard = time.Now().Add(-wire.Silence)
+	if h.ReachesForWeights(wire.Peer{ID: wire.PeerID{1}, Reach: wire.ReachCone}) {
+		t.Error("a cone NAT counts as reachable, though nobody could arrange the punch")
 	}
 }
 
