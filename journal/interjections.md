@@ -26,8 +26,12 @@ These are p99 and mean excess in seconds, for `flat-half` on virtual packets.
 |---|--:|--:|--:|--:|
 | 20d33b70 | 25.1; 9.9 | 20.6; 11.2 | 26.4; 13.9 | 24.0; 11.7 |
 | interjections alone | 20.6; 8.9 | 19.8; 10.7 | 24.0; 13.0 | 21.5; 10.9 |
+| b78ca64f: with the short ids, and [the birthday punch](punching-symmetric-nat.md) | 21.2; 8.5 | 21.2; 10.2 | 23.5; 13.1 | 22.0; 10.6 |
+| that, with released batches strictly in turn | 19.9; 8.2 | 20.1; 10.2 | 23.1; 13.0 | 21.0; 10.5 |
+| that, with a source that owes beginning at half of the spare downlink | 20.2; 8.2 | 20.1; 10.2 | 22.7; 12.9 | 21.0; 10.4 |
 
-The uplinks carried the same share of weights in both, and the added delay rose by under 1.3 ms.
+Interjections leave the uplinks' share of weights as it was, and raise the added delay by under 1.3 ms. The last two rows each change only the third, and are within its luck, so we kept neither.
+A strict order [once lost](uplink-queue.md#released-batches-share-the-link), perhaps because asks waited behind the batches. The larger start added 1 ms of delay.
 
 ## Where an uplink goes
 
@@ -44,6 +48,7 @@ The fast uplinks are four fifths of the volunteers' supply, so all acknowledgeme
 A fast one idles mostly in the 15% of ticks in which its writers' allowances add up to less than its rate. More writers [gained little](steady-queues.md#what-failed), so we take that for a lack of asks.
 
 **Connection ids** had 12 bytes, so that a restarted tracker would answer a heartbeat with a reset. Heartbeats have since left QUIC, and a request for chunks is long enough without them.
+With 4 bytes the fast uplinks carry 93.9% weights in place of 93.3. That is too little to show in p99 by itself.
 
 ## What we did not build
 
@@ -57,3 +62,14 @@ A fast one idles mostly in the 15% of ticks in which its writers' allowances add
 
 We sampled the chatters of a crowd on kernel links, where a gigabyte received cost all nodes together 23 s. QUIC's connections take 39%, system calls 23%, the runtime's scheduler 7%, allocation 6% and hashing 4%.
 No function has over 3.4% by itself. The work is per packet and inside the library, so only larger packets, or a transport of our own, would change it much.
+
+## What the transport's larger parts are worth
+
+We looked for mechanisms that the uplink's queue had made useless, and found none. These four are only optimisations. The prices are from their own pages, and were not measured again.
+
+| part | lines | without it |
+|---|--:|---|
+| the raw UDP socket | 380 | up to [twice the CPU](cheap-guest.md) to serve a gigabyte, together with the beat |
+| delayed acknowledgements | 130 | a 2.5 Mbit/s uplink carries [up to 13 points less](thin-uplinks.md), together with whole packets |
+| several lanes | 110 | a long, fast path gets [0.4 Gbit/s in place of 2](fast-links.md#long-paths) |
+| raw reads and writes of TCP | 95 | up to [6% more CPU](lab-cost.md) on emulated links |

@@ -41,6 +41,9 @@ The mean excess of `stops` was 10.1, 9.4 and 9.1 s before, and is 10.6, 8.9 and 
 | `slice-punched`, s | 7.0 | 3 | No byte came for 4 s, at 2% loss. We did not find why. |
 | `gigabit-up`, Mbit/s | 510 | 900 | The host was short of CPU. In later runs e4034fa7 held 550 and 925, and this version 840, so a loss here is neither shown nor ruled out. |
 
+A second whole run, with [interjections](interjections.md), missed four: `slice-punched` (3.4 s), `up-rival-shallow` (12.2), `gigabit-down` (775) and `gigabit-up` (816). The host's load was 100 on 32 cores during the last two.
+**`gigabit-up` has not regressed.** In turn with 56a64e4b, for 12 s, it gave 857 and 844 against 677 and 692. After the ramp both carry about 950, so the first second and a half use up most of that bar's margin.
+
 By `scripts/fast-links.sh one`, the medians of five were 3.5 Gbit/s both before and after, on the same CPU. One round of `no-tcp` gave 0.64 and 0.68.
 
 **A queue that stands is partly hidden.** In one run of 8 chatters the uplinks kept 11 ms instead of 6, and p95 was 34 ms. The likely cause is that the old swings emptied the queues, and so showed each peer's shortest round trip.
