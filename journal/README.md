@@ -262,6 +262,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [why-the-product-grew](why-the-product-grew.md): Where 17,000 new lines are, and why only 163 could be deleted.
 - [plain-words](plain-words.md): Comments and messages that can be read alone, and the random draw that tests them.
 - [documents-agree](documents-agree.md): Where the documents disagreed, and which side gave way.
+- [why-upkeep-does-not-shrink](why-upkeep-does-not-shrink.md): Can the store, the donor and the volunteer's commands be made much smaller?
 
 ## The archive
 

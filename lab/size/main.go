@@ -24,7 +24,7 @@ func largeTypes() map[string]int {
 		"internal/model/publish.Folder":      81,
 		"internal/network.Host":              65,
 		"internal/node/chatter.Chatter":      66,
-		"internal/peer/donor.Donor":          132,
+		"internal/peer/donor.Donor":          129,
 		"internal/peer/exchange.Exchange":    67,
 		"internal/peer/schedule.downloader":  67,
 		"internal/peer/trackerclient.Client": 97,
