@@ -57,6 +57,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [the-receivers-rules](the-receivers-rules.md): Which of the receiver's rules still pay.
 - [first-copies](first-copies.md): The order of a seed's first copies.
 - [unneeded-dense-bytes](unneeded-dense-bytes.md): Dense bytes that a turn does not need.
+- [the-slowest-turns](the-slowest-turns.md): Why the slowest turns of a crowd were the slowest.
 
 ## The network
 
@@ -153,6 +154,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [catalogue-as-records](catalogue-as-records.md): Should the catalogue be a set of signed records?
 - [a-large-catalogue](a-large-catalogue.md): A catalogue of thousands of models.
 - [sharing-the-operators-work](sharing-the-operators-work.md): Restores, publishers and successors.
+- [every-start-is-a-restore](every-start-is-a-restore.md): What a server may do before it has heard from the swarm.
 
 ## A volunteer's machine
 
@@ -263,6 +265,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [plain-words](plain-words.md): Comments and messages that can be read alone, and the random draw that tests them.
 - [documents-agree](documents-agree.md): Where the documents disagreed, and which side gave way.
 - [why-upkeep-does-not-shrink](why-upkeep-does-not-shrink.md): Can the store, the donor and the volunteer's commands be made much smaller?
+- [what-the-forks-code-buys](what-the-forks-code-buys.md): Can a simpler rule replace the code for forks?
 
 ## The archive
 

@@ -27,6 +27,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [9.5-enrolled-liar-is-one-false-copy](9.5-enrolled-liar-is-one-false-copy.md): An enrolled donor that lies is one false copy.
 - [closing-answer-token-stays-in-the-content](closing-answer-token-stays-in-the-content.md): The token `</answer>` stays in the content if words follow it.
 - [donors-forced-together-lose-a-retired-version](donors-forced-together-lose-a-retired-version.md): Donors that are forced a second apart lose half of a retired version that would have fitted.
+- [rolled-back-server-signs-for-a-revoked-publisher](rolled-back-server-signs-for-a-revoked-publisher.md): A rolled-back server can sign for a revoked publisher while everybody who knows better is offline.
 - [wiped-chatter-changes-a-conversations-version](wiped-chatter-changes-a-conversations-version.md): After a chatter loses its disk, an API conversation goes on with another version.
 
 ## Fixed
@@ -1115,6 +1116,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [stale-imports-hide-a-sound-one](stale-imports-hide-a-sound-one.md): After `rm --withdrawn`, earlier imports of an overwritten file made every chat fail.
 - [stale-imports-still-stop-chats](stale-imports-still-stop-chats.md): Chats failed if four earlier imports led to a file that had been overwritten.
 - [stale-obsolete-mark-deletes-last-copies](stale-obsolete-mark-deletes-last-copies.md): A donor that had missed the undoing of a withdrawal deleted the listed model's last copies.
+- [stale-successor-serves-a-withdrawn-model](stale-successor-serves-a-withdrawn-model.md): A successor that had been away served a withdrawn model.
 - [stale-tracker-confirms-old-model](stale-tracker-confirms-old-model.md): A tracker that was cut off from the operator had a replaced model answer as the newest.
 - [stale-tracker-has-a-replacement-undone](stale-tracker-has-a-replacement-undone.md): On a stale tracker's word, a command took back a replacement that the swarm already had.
 - [stalled-handshakes-shut-out-newcomers](stalled-handshakes-shut-out-newcomers.md): Strangers who stalled their QUIC handshakes kept newcomers from a tracker and a seed.

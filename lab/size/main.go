@@ -26,7 +26,7 @@ func largeTypes() map[string]int {
 		"internal/node/chatter.Chatter":      66,
 		"internal/peer/donor.Donor":          129,
 		"internal/peer/exchange.Exchange":    67,
-		"internal/peer/schedule.downloader":  67,
+		"internal/peer/schedule.downloader":  65,
 		"internal/peer/trackerclient.Client": 97,
 		"internal/tracker.Tracker":           73,
 		"internal/tracker/index.Index":       69,
