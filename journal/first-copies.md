@@ -1,9 +1,9 @@
 # The order of a seed's first copies
 
-**Decision.** A first copy overtakes repeats on a seed's link, if the first copies leave them room. Otherwise a seed still serves the latest chat.
-Two more rules took a fifth to a third off a simulated launch's slowest turns. They are not in the product, because no run on packets has shown that. This stands until one does.
+**Decision.** A first copy overtakes repeats on a seed's link, if the first copies leave them room. Otherwise a seed serves the latest chat, and not in the order of the layers.
+A late prompt that waits for the seed fetches for its reply meanwhile. That takes a third off the target's worst turns, and nothing off its p99. On packets, in a small swarm, it gains 3%, which is within the noise. This stands.
 
-05f17ed1 has the first of them, with its tests. [archive/first-copies.patch](archive/first-copies.patch) applies to 723093cb, mends a fault in it, and adds the second. Its switches are environment variables.
+05f17ed1 has the order of the layers, with its tests. [archive/first-copies.patch](archive/first-copies.patch) applies to 723093cb, and mends a fault in it.
 
 **Problem.** In a large crowd, the slowest turns are those that begin before the model has left its seed. [A push](pushing-a-model.md) helped, but took 390 lines and lost with a hot set.
 Figures are seconds of excess, simulated with no profile, one run each, unless they say otherwise. The scheduler's receiving side changed between tables, so compare only within one.
@@ -13,9 +13,7 @@ Figures are seconds of excess, simulated with no profile, one run each, unless t
 It cut each batch behind an overtaking one to what that left, and then shared the link equally among them all. The real pacer serves the first in full. So a leader with 500 Mbit/s got 340,
 whatever the seed did, until 216845dc. We found that by printing when each of its batches arrived.
 
-**The stricter model has not been checked against a crowd on packets, and it makes crowds slower.** It applies to all overtaking, also a chat's of an extra copy.
-`launch-night --fraction 0.2 --until 120` has a p99 of 40, 31 and 34 with it, and 25, 25 and 31 without. Either overtaking really costs that, or the model is too strict: unlike the pacer,
-it gives the batches behind nothing of what the first leaves unused. Every figure below has it, so a part of each gain may only win that loss back.
+The stricter model made crowds slower, because it left the link idle where the real pacer does not. [That is mended](simulation-on-all-cores.md#the-model-of-an-uplink), but only the last section's figures have the mended one.
 
 ## A hot set: the leader needs its whole downlink
 
@@ -38,7 +36,7 @@ In a flat crowd nearly everything is a first copy. The overtaken repeats then go
 | 7 chatters and 8 fast donors, three seeds | 37.0; 29.6 | 35.5; 26.0 |
 | 14 chatters who are short of uplink, six seeds | 115.3; 96.8 | 120.7; 99.2 |
 
-## Flat routing: what is not in the product
+## Flat routing: two rules
 
 - **The order of the layers.** While chats of eight networks wait for a model's first copies, a chat's turn at the seed goes to a first copy from the earliest layer, for the best uplink that asks.
   Once most of the first layer has left, donors' first copies count too. Trackers already send those to fast, dialable, audited donors, so they are a push that needs no new protocol.
@@ -91,10 +89,23 @@ In all of `target` that slowed first copies by 15%. The push had met the same tr
 - **That one run shows a seed's efficiency.** Small changes gave either 12 to 13 GB or 16 to 17, and little between. In the first state the chats move as a convoy, and ask for no first copy while a layer's last slices spread.
 - **That 180 nodes would finish on virtual packets in four minutes of 32 cores.** `flat-front --fraction 0.8` kept 14 cores busy for 255 s, and no run ended. Allow it ten.
 
+## At full size, and on packets
+
+[At the target's size](the-whole-target.md), the order of the layers loses by itself: the 20th worst turn is 225 s late, against 169. Beside fetching for the reply it changes nothing, so its 113 lines stay out.
+Fetching for the reply takes that turn from 157 s to 109. The chats of 2.5 Gbit/s that arrive first then have nearly the whole model when it has left the seed, and end within 15 s of a perfect swarm's.
+Overtaking costs the target 5 s of p99, but takes the front of `launch-night` from 64 s to 40.
+
+`flat-front` cannot show the rule, because its uplinks are short: at half its size, seven simulated seeds gained 2%. So we wrote `slow-seed`, which has uplink to spare. Over 14 simulated seeds it gains 5%.
+
+| `slow-seed` on virtual packets: p99; mean | 51 | 52 | 53 | 54 | sum |
+|---|--:|--:|--:|--:|--:|
+| without | 30.1; 18.1 | 40.4; 15.5 | 37.4; 21.9 | 36.8; 24.4 | 144.7; 79.9 |
+| fetching for the reply | 27.8; 17.0 | 35.4; 14.3 | 39.0; 23.3 | 37.4; 24.8 | 139.6; 79.4 |
+
+Every reply was right. Packets thus show no harm, and cannot confirm so small a gain. The rule ships because it replaces the held-up prompt's price, and lets standing asks go.
+
+**The fill needed an end.** It now starts when a prompt uses a fifth of the experts. That verdict used to last until the reply's second token, so a cancelled prompt would have had the whole model fetched while idle. It now ends with the turn.
+
 ## What stands in the way
 
-A packet run that is large enough. In simulation the rules gain little among 88 chatters, and clearly among 500. Run the patch on `flat-front` whole, or larger, and on the whole of `release-night`.
-With them a chat on 2.5 Gbit/s that arrives at once still waits for the whole model to leave, as it nearly does in the perfect swarm.
-
-The worst ratios of [the wide draws](swarms-of-every-kind.md) have other causes. Of seeds 8101 to 8148 at e4034fa7, the p99 ratio is 1.37 and the worst is 22: symmetric chats, after the busiest donors are cut off.
-In one swarm a cache that was a twentieth too small cost 71 s in a second prompt, probably because it evicted the layers just ahead. Evicting from the layers that a prompt has passed is untried.
+A chat on 2.5 Gbit/s that arrives at once waits for the whole model to leave the seed, as it does in the perfect swarm. One on 500 Mbit/s can guess only in the layers that have left, so its reply still stops in the last ones.

@@ -32,6 +32,29 @@ The first 300 s of `release-night`, on five cores that had other work too: 662 s
 We had feared that the sharing would need to be parallel too. The scheduler's plans are 47%. Its largest single cost is the map of each neighbour's unfinished slices, which `survey` reads: 9%, and 14% in the first 40 s of `target`.
 We left that, since the whole scheduler is 4% of a real node's processor time.
 
+## On 32 cores
+
+We thought that the sharing of the links was too small to matter. At the target's size it was 2.6% of all processor time, which is as much as 32 cores need for the rest. It has up to 30 rounds in a step, and a claim lasts for eight.
+
+| change | effect |
+|---|---|
+| ports in one array | None. The cost was not the distance between them, but that other cores had just read or written them. |
+| the sharer has arrays of its own, which hosts fill and read side by side | It adds a third parallel phase to each step. At 700 chats that cancels the gain. We have no pair of runs at the peak. |
+| the explainer looks at a chat's neighbours first | It was 3 to 5% of processor time. |
+| the perfect swarm sorts by a stored rank | Its minute on one core, before each new seed, is now a few seconds. |
+| loops that keep idle cores awake | Half the speed. The 32 cores were probably 16 with two threads each. |
+
+Each left every result the same to the last digit. The target now runs at 62 to 68 GB a second on 17 of 32 cores, against 30 to 35 on a machine of eight. That is about 55 minutes for its 183 TB, by extrapolation: **no run has reached the end.**
+A step of 700 chats took 8 ms. Of that, the hosts' work over 32 cores was 1.6 ms, but their phase took 4, since the slowest host took 2 to 3. Sharing took 2.2, sending 0.9, and looking on 0.9.
+
+What stands in the way is 5 GB for each second of a core. The scheduler is three quarters of that, and no function has over 4% to itself. After that come the barriers, and the sharer's rounds, which could be parallel if they added up whole numbers.
+
+## The model of an uplink
+
+A batch that overtakes is served first, and those behind it were cut to what it was *expected* to leave. The real pacer gives them whatever it does leave. In a fifth of `launch-night`, uplinks idled for 5% of the time in which they were cutting,
+which was 3% of all that they carried. The sharer now hands that out. Together with a seed's real limit of 4,000 connections, it took the target's 200th worst turn from 77.8 s to 69.7.
+We checked the model against the pacer's code, and not against a crowd on packets.
+
 ## All of `release-night`
 
 One run of seed 7630, with no profile and with errors in the rates, just after [five rules were deleted](rules-that-stopped-paying.md) and before a seed pushed new models:

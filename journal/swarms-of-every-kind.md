@@ -38,6 +38,27 @@ The table's perfect swarms had small caches too. That made our ratios better by 
 
 [A regression over sixty changes](rules-that-stopped-paying.md#what-else-was-tried) found none that is worth over 3% on such swarms.
 
+## No swarm can keep the worst ratio under 3
+
+Seeds 8101 to 8148, with `--max-gb 60` and no traces, gave a p99 ratio of 1.59 at 20d33b70's scheduler. Eight were over 3, and we read each one's causes.
+
+| swarm | p99, against the perfect swarm's | cause |
+|---|---|---|
+| 8113; 8103 | 97 against 2.4; 49 against 1.6 | A cache is a seventh smaller than what each reply uses, on a link of 100 Mbit/s. |
+| 8126; 8110; 8121 | 5 against 0.5; 10 against 1; 11 against 3 | Round trips and last chunks on lossy links, over a yardstick of almost nothing. |
+| 8128 | 47 against 7 | A third of a model was staged, with no profile. The perfect swarm takes that third to be just what the chats will want. |
+| 8105; 8115 | 288 against 85; 48 against 15 | The few fast uplinks lose 0.5 to 1% of their packets, of which the perfect swarm knows nothing. In 8105 the seed also idles for 40 s, because it is spared for a holder's claimed uplink. |
+
+We replayed the engines' asks through five orders of eviction. These are the seconds of downlink that go to fetching again.
+
+| | least recently used | least often | often, fading | second-last use | knowing the future |
+|---|--:|--:|--:|--:|--:|
+| the worst turn of 8113 | 87 | 75 | 71 | 70 | 26 |
+| of 8103 | 39 | 38 | 39 | 39 | 12 |
+| all turns of the 48 swarms | 450 | 418 | 409 | 403 | 92 |
+
+Even an eviction that knew the future would leave ratios of 11 and 7. A possible one gains a tenth, which does not pay for counts that the store would have to keep across restarts.
+
 ## A wrong guess
 
 We thought that a cache's size could be set last, and the drawing then looped for ever. Giving a group a disk adds a draw to each of its nodes, which changed their chats, so a swarm that had fitted no longer did. Every volunteer now has a disk from the start.
