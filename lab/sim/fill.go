@@ -17,8 +17,8 @@ func newFiller(horizonTokens float64, m *model) *filler {
 	return &filler{policy: fill.New(shape, horizonTokens)}
 }
 
-func (f *filler) beginTurn() {
-	f.policy.BeginTurn()
+func (f *filler) turnChanged() {
+	f.policy.TurnChanged()
 	f.tokens = 0
 }
 

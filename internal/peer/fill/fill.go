@@ -6,7 +6,7 @@
 // and avoids the later stops. But with a model whose chats keep to a few experts, nearly all of that download would be wasted.
 //
 // The chat itself shows which kind of model this is, by how often a token of its reply needs an expert that it has not used before.
-// Before any reply, the first prompt may show it too, by using nearly every expert of the layers that it has reached.
+// Before any reply, the first prompt may show it too, by using many of the experts of the layers that it has reached.
 // The package does no I/O, so a node and the simulation run the same policy.
 package fill
 
@@ -16,9 +16,9 @@ import "math"
 // is worth fetching if an expert that is unused so far has a better than even chance of being used within that many.
 const DefaultHorizonTokens = 250
 
-// promptShare is the share of the experts that a first prompt must have used so far, for those of its later layers to be fetched
-// ahead. At most the rest of them can be wasted. See journal/trained-models.md.
-const promptShare = 0.75
+// promptShare is the share of the experts that a first prompt must have used so far, for all others to be fetched where that pays.
+// A prompt that keeps to a hot set uses fewer. See journal/first-copies.md.
+const promptShare = 0.2
 
 // reviewTokens is how many tokens are written before the caller checks again that the rest of the model fits on the disk.
 const reviewTokens = 16
@@ -52,8 +52,8 @@ type Policy struct {
 	// divided by chances is the chance that a token uses a given new expert.
 	chances    float64
 	worthwhile bool
-	// promptNeedsMost takes the place of worthwhile until a token of a reply has been computed.
-	promptNeedsMost bool
+	// promptIsWide takes the place of worthwhile until a token of a reply has been computed.
+	promptIsWide bool
 }
 
 // New returns the Policy for a model that has not been used yet.
@@ -65,8 +65,11 @@ func New(shape Shape, horizonTokens float64) *Policy {
 	}
 }
 
-// BeginTurn reports that the engine has started on a prompt.
-func (p *Policy) BeginTurn() { p.replying = false }
+// TurnChanged reports that a turn has begun or ended. What a prompt has shown ends with it, since it does not justify an idle download.
+func (p *Policy) TurnChanged() {
+	p.replying = false
+	p.promptIsWide = false
+}
 
 // Used reports a slice that the engine has asked for, whether it was on the disk or not. It returns true if it is time to call
 // Slices again, once the slices that were asked for together have all been reported.
@@ -85,9 +88,9 @@ func (p *Policy) Used(slice int) (review bool) {
 	if hasLayersAhead := !p.replying && p.tokens == 0 && layers < p.shape.Layers; !hasLayersAhead {
 		return false
 	}
-	neededMost := p.promptNeedsMost
-	p.promptNeedsMost = float64(len(p.used)-p.unused) >= promptShare*float64(layers*p.shape.Experts)
-	return p.promptNeedsMost != neededMost
+	wasWide := p.promptIsWide
+	p.promptIsWide = float64(len(p.used)-p.unused) >= promptShare*float64(layers*p.shape.Experts)
+	return p.promptIsWide != wasWide
 }
 
 // Token reports that the engine has written a token. It returns true if it is time to call Slices again.
@@ -104,15 +107,15 @@ func (p *Policy) Token() (review bool) {
 	usesPerToken := (p.firstUses - math.Sqrt(p.firstUses)) / max(p.chances, 1)
 	chanceOfUse := 1 - math.Exp(-usesPerToken*p.horizonTokens)
 	wasWorthwhile := p.worthwhile
-	followsPrompt := p.promptNeedsMost
+	followsPrompt := p.promptIsWide
 	p.worthwhile = chanceOfUse > 0.5
-	p.promptNeedsMost = false
+	p.promptIsWide = false
 	return followsPrompt || p.worthwhile != wasWorthwhile || (p.worthwhile && p.tokens%reviewTokens == 0)
 }
 
 // Slices returns the slices of all experts, or nil if they are not worth fetching.
 func (p *Policy) Slices() []uint32 {
-	if !p.worthwhile && !p.promptNeedsMost {
+	if !p.worthwhile && !p.promptIsWide {
 		return nil
 	}
 	indexes := make([]uint32, len(p.used))

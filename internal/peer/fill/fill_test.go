@@ -16,10 +16,10 @@ func chat(p *Policy, promptTokens, replyTokens int, pick func(layer int) int) (b
 		}
 	}
 	beganAt = -1
-	p.BeginTurn()
+	p.TurnChanged()
 	pass(promptTokens)
 	for token := range replyTokens {
-		if p.Token() && beganAt < 0 {
+		if p.Token() && p.Slices() != nil && beganAt < 0 {
 			beganAt = token
 		}
 		pass(1)
@@ -57,14 +57,14 @@ func TestOnlyAFlatlyRoutedModelIsFilled(t *testing.T) {
 	}
 }
 
-func TestAFirstPromptStartsTheFillWhileItUsesNearlyEveryExpert(t *testing.T) {
+func TestAFirstPromptStartsTheFillWhileItUsesManyExperts(t *testing.T) {
 	p := New(Shape{FirstExpert: 10, Layers: 8, Experts: 16}, DefaultHorizonTokens)
-	p.BeginTurn()
+	p.TurnChanged()
 	filling := false
 	for layer, step := range []struct {
 		picked int
 		want   bool
-	}{{11, false}, {16, true}, {13, true}, {4, false}, {16, true}} {
+	}{{3, false}, {4, true}, {3, true}, {2, false}, {16, true}} {
 		review := false
 		for expert := range step.picked {
 			review = p.Used(10+16*layer+expert) || review
@@ -79,5 +79,19 @@ func TestAFirstPromptStartsTheFillWhileItUsesNearlyEveryExpert(t *testing.T) {
 	// The reply needs nothing new, which ends the fill.
 	if p.Token(); !p.Token() || p.Slices() != nil {
 		t.Error("the prompt's verdict outlasted a token of the reply")
+	}
+}
+
+func TestAPromptThatGetsNoReplyLeavesNoFill(t *testing.T) {
+	p := New(Shape{Layers: 8, Experts: 16}, DefaultHorizonTokens)
+	p.TurnChanged()
+	for expert := range 16 {
+		p.Used(expert)
+	}
+	if p.Slices() == nil {
+		t.Fatal("a prompt that used a whole layer started no fill")
+	}
+	if p.TurnChanged(); p.Slices() != nil {
+		t.Error("the fill outlasted the turn")
 	}
 }

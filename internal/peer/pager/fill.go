@@ -73,9 +73,9 @@ func (f *Filler) Filling() bool {
 	return false
 }
 
-func (f *Filler) beginTurn(m *manifest.Manifest) {
+func (f *Filler) turnChanged(m *manifest.Manifest) {
 	f.update(m, func(state *filling) bool {
-		state.policy.BeginTurn()
+		state.policy.TurnChanged()
 		return state.active
 	})
 }

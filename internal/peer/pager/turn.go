@@ -41,11 +41,12 @@ func (p *Pager) claimForTurn(indexes []int) {
 // first missing slice until its end, the model is prefetched, so that the downlink is not idle while the engine computes.
 func (p *Pager) Turn() (end func()) {
 	p.cfg.Exchange.BeginTurn()
-	p.cfg.Filler.beginTurn(p.cfg.Manifest)
+	p.cfg.Filler.turnChanged(p.cfg.Manifest)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.turns++
 	return func() {
+		p.cfg.Filler.turnChanged(p.cfg.Manifest)
 		p.cfg.Exchange.EndTurn()
 		p.mu.Lock()
 		defer p.mu.Unlock()
