@@ -12,8 +12,6 @@ const (
 	havesPerWakeUp = 3
 	// haveAgeing is the urgency that a neighbour gains for each second that it waits for a Have message, so that all are told in the end.
 	haveAgeing = 8
-	// loadMargin is how far above ContestedLoad an uplink's load must rise before that is announced, so that it does not flap.
-	loadMargin = 0.05
 )
 
 // gossip tells neighbours which slices this node has, in Have messages, and asks them to do the same. A neighbour that has asked is a follower.
@@ -28,8 +26,6 @@ type gossip struct {
 	nextSend instant
 	// allToldAt is when every neighbour that subscribes to this node's list of slices was last found to be up to date.
 	allToldAt instant
-	// contested means that the uplink has no room for more. A change is news for followers, since they ask such an uplink last.
-	contested bool
 }
 
 // follow asks every neighbour to announce its slices of the models that this node is fetching, and to stop for all other models.
@@ -104,7 +100,6 @@ func (g *gossip) retract(m *model, index uint32) {
 
 // announce sends Have messages by themselves, within the rate limit. It returns when it should be called again.
 func (g *gossip) announce() instant {
-	g.watchLoad()
 	if !slices.ContainsFunc(g.models, func(m *model) bool { return m.changedAt > g.allToldAt }) {
 		return never
 	}
@@ -130,24 +125,12 @@ func (g *gossip) announce() instant {
 	return g.nextSend
 }
 
-// watchLoad notes whether the uplink is contested. An origin always counts as contested, so a seed has nothing to announce.
-func (g *gossip) watchLoad() {
-	threshold := g.ContestedLoad
-	if !g.contested {
-		threshold += loadMargin
-	}
-	if contested := g.upload.link.load() >= threshold; contested != g.contested && g.role != wire.Seed {
-		g.contested = contested
-		g.allToldAt = 0
-	}
-}
-
 // mostUrgent returns the most urgent of the neighbours that subscribe to this node's list of slices and are not up to date, or nil
 // if all are.
 func (g *gossip) mostUrgent() (best *neighbour, bestView *view, bestS float64) {
 	for _, n := range g.neighbours {
 		for _, v := range n.views {
-			if !g.hasNewsFor(v) {
+			if !v.hasNews() {
 				continue
 			}
 			urgencyS := n.urgencyS + g.now.since(max(n.urgencyAt, v.toldAt))*haveAgeing
@@ -165,21 +148,19 @@ func (g *gossip) mostUrgent() (best *neighbour, bestView *view, bestS float64) {
 	return best, bestView, bestS
 }
 
-// hasNewsFor reports whether a neighbour follows a model, and has not been told of this node's latest chunks or load.
-func (g *gossip) hasNewsFor(v *view) bool {
-	return v.followed && (v.model.changedAt > v.toldAt || v.toldContested != g.contested)
-}
+// hasNews reports whether a neighbour follows a model, and has not been told of this node's latest chunks.
+func (v *view) hasNews() bool { return v.followed && v.model.changedAt > v.toldAt }
 
 // piggyback sends Have messages along with other traffic that is going to a neighbour, at most once in two ticks.
 func (g *gossip) piggyback(n *neighbour) {
 	for _, v := range n.views {
-		if g.hasNewsFor(v) && g.now.since(v.toldAt) > 2*(g.TickS+g.cpu.graceS()) {
+		if v.hasNews() && g.now.since(v.toldAt) > 2*(g.TickS+g.cpu.graceS()) {
 			g.tell(n, v)
 		}
 	}
 }
 
-// tell sends a neighbour Have messages for the slices and the load that it has not been told of. It reports whether it sent any.
+// tell sends a neighbour Have messages for the slices that it has not been told of. It reports whether it sent any.
 // It includes those that the neighbour has announced itself, because nobody announces the loss of a slice.
 func (g *gossip) tell(n *neighbour, v *view) bool {
 	m := v.model
@@ -190,8 +171,7 @@ func (g *gossip) tell(n *neighbour, v *view) bool {
 	}
 	parts := g.newParts(v)
 	v.toldAt = g.now
-	some := len(whole)+len(parts) > 0 || v.toldContested != g.contested
-	v.toldContested = g.contested
+	some := len(whole)+len(parts) > 0
 	for more := some; more; more = len(whole)+len(parts) > 0 {
 		have := &wire.Have{Model: m.id}
 		have.Parts, parts = split(parts, wire.MaxAsks)

@@ -37,37 +37,6 @@ func TestAsksThatWaitAtBusySourcesDoNotCrowdOutAnIdleOne(t *testing.T) {
 	}
 }
 
-// addCustomer connects a chat with some urgency that keeps the node's uplink busy with the slices of the first layer.
-func (n *node) addCustomer(urgency time.Duration) {
-	p := n.addPeer("customer")
-	p.connect()
-	for index := range layerSlices {
-		p.link.wants = append(p.link.wants, index)
-	}
-	p.link.urgencyMs = int(urgency.Milliseconds())
-	p.ask()
-}
-
-func TestFollowersHearWhenAnUplinkFillsAndWhenItHasRoomAgain(t *testing.T) {
-	n := newNode(t, wire.Peer{Role: wire.Donor, Reach: wire.ReachDialable}, 1, false)
-	for index := range layerSlices {
-		n.gain(index)
-	}
-	follower := n.addPeer("follower")
-	follower.connect()
-	follower.say(&wire.Follow{Model: model})
-	n.run(time.Second, never)
-	n.addCustomer(time.Second)
-	n.run(10*time.Second, never)
-	if follower.heardLoad < 0.9 {
-		t.Fatalf("the follower of a full uplink last heard of a load of %.2f", follower.heardLoad)
-	}
-	n.run(20*time.Second, never)
-	if follower.heardLoad >= 0.9 {
-		t.Errorf("the follower of an idle uplink last heard of a load of %.2f", follower.heardLoad)
-	}
-}
-
 func TestAChatWishesOnlyAtNeighboursThatLackSomething(t *testing.T) {
 	n := newChatter(t)
 	holder := n.addHolder("holder", 2)

@@ -70,8 +70,6 @@ type peerRecord struct {
 	toldSole bool
 	// lastSponsor is the sponsor that the node named in its last Request to the peer.
 	lastSponsor wire.Sponsor
-	// heardLoad is the load in the node's last Have message to the peer.
-	heardLoad float64
 }
 
 // link is one connection's state, at the peer's end.
@@ -152,7 +150,6 @@ func (p *peer) hear(m wire.Message) {
 		p.announce()
 	case *wire.Have:
 		p.told = p.told || len(m.Whole) > 0
-		p.heardLoad = m.Load
 	case *wire.Wish:
 		p.grant(m)
 	case *wire.Request:
