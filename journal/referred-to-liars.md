@@ -1,6 +1,6 @@
 # The seed referred chats to liars
 
-**Decision, which stands.** A seed turns a chat away from chunks that it has just sent to a fast, idle peer. Since a1d20079 it does not, if it has [throttled](the-five-busiest.md) that peer's network in the last 5 s.
+**Decision, which no longer stands:** [the instant referral is deleted](the-whole-target.md), and this attack with it. A seed turned a chat away from chunks that it had just sent to a fast, idle peer. From a1d20079 it did not, if it had [throttled](the-five-busiest.md) that peer's network in the last 5 s.
 
 Under "claim to be late" at a launch, a chat took 4.3 s on average before, and up to 8.0 s. It now takes 2.6 s, and up to 3.7 s. Beside sixteen honest chatters it takes 4.3 s, and up to 9.1 s.
 

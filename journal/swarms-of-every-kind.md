@@ -44,7 +44,7 @@ Seeds 8101 to 8148, with `--max-gb 60` and no traces, gave a p99 ratio of 1.59 a
 
 | swarm | p99, against the perfect swarm's | cause |
 |---|---|---|
-| 8113; 8103 | 97 against 2.4; 49 against 1.6 | A cache is a seventh smaller than what each reply uses, on a link of 100 Mbit/s. |
+| 8113; 8103 | 97 against 2.4; 49 against 1.6 | A cache is up to a seventh smaller than what each reply uses, on a link of 100 Mbit/s. |
 | 8126; 8110; 8121 | 5 against 0.5; 10 against 1; 11 against 3 | Round trips and last chunks on lossy links, over a yardstick of almost nothing. |
 | 8128 | 47 against 7 | A third of a model was staged, with no profile. The perfect swarm takes that third to be just what the chats will want. |
 | 8105; 8115 | 288 against 85; 48 against 15 | The few fast uplinks lose 0.5 to 1% of their packets, of which the perfect swarm knows nothing. In 8105 the seed also idles for 40 s, because it is spared for a holder's claimed uplink. |

@@ -6,7 +6,7 @@ The seed's instant referrals, news of loads, and early relays are deleted, since
 **The question for borrowed machines.** What is the p99 excess of all of `target` and of all of `release-night`, with and without deaths at the peak, and which changes to the scheduler gain at that size?
 One run of the target's first 400 s takes eight cores for a quarter of an hour, so one machine cannot compare a dozen variants. Each run got a machine to itself.
 
-All figures are seconds of excess, simulated with no profile, one run each. The 200th worst turn is the p99 of 20,000, and at 400 s it is a lower bound. Nearly equal policies differ by about 2 s in it.
+All figures are seconds of excess, simulated with no profile, one run each. The 200th worst turn is the p99 of 20,000, and at 400 s it is a lower bound. Nearly equal policies differ by 2 to 4 s in it.
 
 ## The target's first 400 s, seed 8301
 
@@ -77,4 +77,4 @@ Where it has enough, we miss the aims of 1.35, and 0.85 with drafts. Where uplin
 ## Wrong guesses
 
 - **That the turns which wait for the seed set p99.** They are the worst hundred. The next hundred are chats of 500 Mbit/s, which lose 45 to 65 s in their replies' 400 stops, and there are many more just behind them.
-- **That the whole target would end on eight cores in 95 minutes.** It carried 25 to 30 GB a second of 183 TB, and gave no figure when we stopped it. Progress now prints the bound, and Ctrl-C prints the tables.
+- **That the whole target would end on eight cores in 95 minutes.** It carried 25 to 35 GB a second of 183 TB, and gave no figure when we stopped it. Progress now prints the bound, and Ctrl-C prints the tables.

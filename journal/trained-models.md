@@ -1,6 +1,6 @@
 # The first models that others trained
 
-**Decision.** Granite 3.1 1B-A400M is the trained model of the tests and of the README's figures. The forecast of a first chat's download now depends on how many of its experts a token uses, and a first prompt that uses three quarters of them starts the fill. This stands.
+**Decision.** Granite 3.1 1B-A400M is the trained model of the tests and of the README's figures. The forecast of a first chat's download now depends on how many of its experts a token uses, and a first prompt that uses three quarters of them starts the fill. This stands, but the share is now [a fifth](first-copies.md#at-full-size-and-on-packets).
 
 ## The problem
 
