@@ -1,7 +1,7 @@
 # Why the slowest turns of a crowd were the slowest
 
 **Decision.** A chat's urgency foresees what its downlink will lose in bulk. A reply's stops overtake much calmer chats' batches. A chunk that waits at a busy source is left there
-for ten seconds, and not three. A seed guarantees less to copies that a volunteer could supply. This stands. It came with [the removal of nine rules](the-receivers-rules.md#the-second-removal).
+for ten seconds, and not three. A seed guarantees less to copies that a volunteer could supply. This stands. It came with [the removal of nine rules](the-receivers-rules.md#the-second-removal), two of which came back after these figures were taken.
 
 Figures are seconds of excess, with no profile.
 
