@@ -10,8 +10,8 @@ import subprocess
 import sys
 import time
 import lib
-from kits.signing import backup, reply_of, small
-from lib import ROOT, Host, Node, last, need, say, wait
+from kits.signing import backup, reply_of, small, status
+from lib import ROOT, Host, Node, last, say, wait
 
 SEED, STEPS = (int(x) for x in (sys.argv[1:3] or (1, 8)))
 KEY = f"{ROOT}/root.pem"
@@ -84,7 +84,8 @@ class History:
     def recover(self):
         """What the guide says to do on a server whose folder may be old."""
         op = self.op.host()
-        need(lambda: json.loads(op.do("status", "--json", check=False).stdout or "{}").get("donors") == 3, 90, "the donors to connect")
+        if not wait(lambda: sum(p["count"] for p in status(op).get("peers", []) if p["role"] == "donor") == 3, 90):
+            raise Broken(f"the donors have not connected after 90 s; the server says {op.problems()}")
         time.sleep(8)
         say("the server says", op.problems())
         self.do("catch-up", "--dry-run", "--root", KEY, check=False)
