@@ -21,6 +21,12 @@ class Broken(Exception):
     pass
 
 
+class Operator(Host):
+    def do(self, *args, **how):
+        """55b2be3 has no --no-profile."""
+        return super().do(*[a for a in args if a != "--no-profile" or "55b2be3" not in self.command[0]], **how)
+
+
 class History:
     def __init__(self):
         self.rng, self.serial, self.old = random.Random(SEED), 0, bool(COMMIT)
@@ -29,7 +35,7 @@ class History:
         self.files["c"] = shutil.copy(self.files["a"], f"{ROOT}/c.gguf")  # It shares most slices with a.
         with open(self.files["c"], "r+b") as f:
             f.seek(-200_000, os.SEEK_END), f.write(b"tuned" * 20_000)
-        self.op = Host(sole := generate("sole", 2, 20, 9)).host("--new-swarm")
+        self.op = Operator(sole := generate("sole", 2, 20, 9)).host("--new-swarm")
         self.user = Node("user")
         self.user.do("join", self.op.invite), self.user.do("config", "disk", "30MB")
         self.user.start("donate", *self.user.listen)
