@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -28,6 +29,8 @@ type bench struct {
 	timesRAM                   float64
 	seed                       uint64
 	modelBytes                 int64
+	rounds                     int
+	table                      table
 }
 
 func main() {
@@ -46,6 +49,7 @@ func main() {
 	flag.IntVar(&b.tokens, "tokens", 100, "the length of a reply")
 	flag.Float64Var(&b.timesRAM, "times-ram", 2.3, "how much larger than the RAM the model is, in the trials reply and history")
 	flag.Uint64Var(&b.seed, "seed", 1, "the seed of the prompts and the replies")
+	flag.IntVar(&b.rounds, "rounds", 1, "how often to run the trials, each time with other prompts")
 	flag.Parse()
 	if err := b.run(flag.Args()); err != nil {
 		fmt.Fprintln(os.Stderr, "stock:", err)
@@ -57,14 +61,16 @@ func (b *bench) run(names []string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if len(names) == 0 {
-		names = []string{"disk", "reply", "history", "turns", "wait", "reuse"}
+		names = []string{"disk", "reply", "history", "turns", "check", "wait", "reuse"}
 	}
 	if err := b.prepare(ctx); err != nil {
 		return err
 	}
 	ramBytes := int64(float64(b.modelBytes) / b.timesRAM)
 	var failures error
-	for _, name := range names {
+	defer b.table.print(os.Stdout)
+	for _, name := range slices.Repeat(names, b.rounds) {
+		b.seed += 100
 		var err error
 		switch name {
 		case "disk":
@@ -75,6 +81,8 @@ func (b *bench) run(names []string) error {
 			err = b.compare(ctx, b.contenders(b.stockThreads[:1], b.readAheadsKB[:1]), ramBytes, history)
 		case "turns":
 			err = b.compare(ctx, b.withFlags("", ""), 0, turns)
+		case "check":
+			err = b.compare(ctx, b.importers(), 0, check)
 		case "wait":
 			err = b.compare(ctx, b.withFlags("", "--parallel 4 --kv-unified"), 0, wait)
 		case "reuse":

@@ -36,7 +36,7 @@ func (b *bench) model() string { return filepath.Join(b.dir, modelFile) }
 
 func (b *bench) address(n int) string { return fmt.Sprint("127.0.0.1:", b.port+n) }
 
-// prepare leaves the model in the folder, both as a file and in a chatter's cache.
+// prepare leaves the model in the folder, as a file, in a chatter's cache, and imported by another.
 func (b *bench) prepare(ctx context.Context) error {
 	reference := filepath.Join(b.dir, referenceFile)
 	if _, err := os.Stat(reference); err != nil {
@@ -85,10 +85,11 @@ func (b *bench) publishAndPull(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := b.kestrel(ctx, "chatter", "join", invitePattern.FindString(invite)); err != nil {
+	invite = invitePattern.FindString(invite)
+	if _, err := b.kestrel(ctx, "importer", "import", "--join", invite, modelName, modelFile); err != nil {
 		return err
 	}
-	_, err = b.kestrel(ctx, "chatter", "pull", "--all", "--whole-link", modelName)
+	_, err = b.kestrel(ctx, "chatter", "pull", "--join", invite, "--all", "--whole-link", modelName)
 	return err
 }
 

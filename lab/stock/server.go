@@ -51,6 +51,15 @@ func (b *bench) contenders(stockThreads, readAheadsKB []string) (all []contender
 	return all
 }
 
+// importers returns each kestrel, on a data folder into which the model has been imported.
+func (b *bench) importers() []contender {
+	all := b.contenders(nil, nil)
+	for _, c := range all {
+		c.line[slices.Index(c.line, "chatter")] = "importer"
+	}
+	return all
+}
+
 // withFlags returns each kestrel and one llama-server, with more flags for each kind.
 func (b *bench) withFlags(ours, stocks string) []contender {
 	all := b.contenders(b.stockThreads[:1], []string{""})

@@ -62,6 +62,9 @@ func reply(ctx context.Context, s *server) (line string, _ error) {
 		}
 		gaps := float64(len(r.text) - 1)
 		line = fmt.Sprintf("%.1f tokens/s, %.0f MB each", gaps/last.Sub(first).Seconds(), (readAtLast-readAtFirst)/gaps/1e6)
+		if n > 0 {
+			s.note("a reply beyond the RAM, tokens/s", gaps/last.Sub(first).Seconds())
+		}
 		if !wasCutOff {
 			line += fmt.Sprintf(", reply %04x", crc32.ChecksumIEEE([]byte(r.text))>>16)
 		}
@@ -94,6 +97,9 @@ func history(ctx context.Context, s *server) (string, error) {
 	began := time.Now()
 	before := s.readBytes()
 	r, err := s.chat(ctx, req, func() {})
+	if err == nil {
+		s.note("a history beyond the RAM, s", time.Since(began).Seconds())
+	}
 	return fmt.Sprintf("a history of %d tokens takes %.1f s, and reads the model %.2f times", r.PromptTokens, time.Since(began).Seconds(), (s.readBytes()-before)/float64(s.modelBytes)), err
 }
 
@@ -198,7 +204,31 @@ func turns(ctx context.Context, s *server) (string, error) {
 			rates = append(rates, 256/seconds)
 			next = append(next, nextSeconds)
 			short = append(short, shortSeconds)
+			s.note("a short request, s", shortSeconds)
+			s.note("the next turn, s", nextSeconds)
+			s.note("a reply in RAM, tokens/s", 256/seconds)
+			s.note("CPU after a short request, s", idleCPU)
 		}
 	}
 	return fmt.Sprintf("replies at %.1f tokens/s; the next turns take %.2f s, and short requests %.2f s, and then %.2f s of CPU", rates, next, short, idleCPU), nil
+}
+
+// check measures the processor time that a server takes from the end of a short request until it is idle.
+func check(ctx context.Context, s *server) (string, error) {
+	var spent []float64
+	for n := range uint64(5) {
+		if _, err := s.chat(ctx, varied(s.seed+n, 4), func() {}); err != nil {
+			return "", err
+		}
+		before := s.cpuSeconds()
+		for last := 0.0; s.cpuSeconds() > last+0.05 && ctx.Err() == nil; ctxtime.Sleep(ctx, time.Second) {
+			last = s.cpuSeconds()
+		}
+		// The first two rounds load the experts, and seal them.
+		if n > 1 {
+			spent = append(spent, s.cpuSeconds()-before)
+			s.note("the same if imported, s", spent[len(spent)-1])
+		}
+	}
+	return fmt.Sprintf("after short requests to an imported model, %.2f s of CPU", spent), nil
 }
