@@ -86,11 +86,15 @@ func (b *bench) publishAndPull(ctx context.Context) error {
 		return err
 	}
 	invite = invitePattern.FindString(invite)
-	if _, err := b.kestrel(ctx, "importer", "import", "--join", invite, modelName, modelFile); err != nil {
-		return err
+	for _, step := range [][]string{
+		{"importer", "join", invite}, {"importer", "import", modelName, modelFile},
+		{"chatter", "join", invite}, {"chatter", "pull", "--all", "--whole-link", modelName},
+	} {
+		if _, err := b.kestrel(ctx, step[0], step[1:]...); err != nil {
+			return err
+		}
 	}
-	_, err = b.kestrel(ctx, "chatter", "pull", "--join", invite, "--all", "--whole-link", modelName)
-	return err
+	return nil
 }
 
 // kestrel runs one command in a data folder, and returns its output.
