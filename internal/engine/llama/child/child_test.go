@@ -232,7 +232,7 @@ func TestGate(t *testing.T) {
 		{"no such expert", []*tensor{node(mulMatID, stacked, plain, picked(0, 4, 0))}, nil, nil},
 	} {
 		var parts []int32
-		g := &cpuGate{experts: e, freeCores: func(*backend) {}, compute: func(_ *backend, part *graph) int32 {
+		g := &cpuGate{experts: e, freeCores: func() {}, compute: func(_ *backend, part *graph) int32 {
 			parts = append(parts, part.nodeCount)
 			return statusSuccess
 		}}

@@ -21,7 +21,7 @@ type cpuGate struct {
 	*experts
 	compute computer
 	// freeCores stops the backend's threads from spinning, so that their cores can verify and copy slices.
-	freeCores func(*backend)
+	freeCores func()
 	// spareCores means that the backend's threads leave some cores free.
 	spareCores bool
 	// layering takes the graphs of a prompt's batches. It is nil if other backends compute parts of them.
@@ -122,7 +122,7 @@ func (g *cpuGate) pass(b *backend, whole *graph) error {
 		if overlaps := g.readAhead != nil && next.picks.dims[1] == 1 && !g.drafter.active(); overlaps {
 			done, err = g.loadOverlapped(b, whole, next, nodes[i:])
 		} else {
-			_, err = g.loadPicked(next, func() { g.freeCores(b) })
+			_, err = g.loadPicked(next, g.freeCores)
 		}
 		if err != nil {
 			return err
@@ -134,9 +134,9 @@ func (g *cpuGate) pass(b *backend, whole *graph) error {
 
 // holdLayer loads some experts of one layer with a single request, and keeps them in RAM until release is called, which
 // must be done even after an error.
-func (g *cpuGate) holdLayer(b *backend, wanted []int) (release func(), err error) {
+func (g *cpuGate) holdLayer(wanted []int) (release func(), err error) {
 	g.used.add(wanted)
-	g.freeCores(b)
+	g.freeCores()
 	if err := g.shareWait(wanted); err != nil {
 		return func() {}, err
 	}
@@ -155,7 +155,7 @@ func (g *cpuGate) lookUp(b *backend, whole *graph, nodes []*tensor, t *table) er
 		lookup.zero()
 		return nil
 	}
-	g.freeCores(b)
+	g.freeCores()
 	if err := t.gather(lookup.sources[1]); err != nil {
 		return err
 	}

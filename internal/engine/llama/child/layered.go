@@ -201,7 +201,7 @@ func (l *layering) compute(b *backend, batches []*waitingBatch) error {
 	}
 	var picked []int
 	for n := range last.stages {
-		release, err := l.gate.holdLayer(b, picked)
+		release, err := l.gate.holdLayer(picked)
 		picked = nil
 		for _, w := range batches {
 			var next []int

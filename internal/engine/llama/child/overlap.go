@@ -95,7 +95,7 @@ func (g *cpuGate) loadWhileComputing(b *backend, whole *graph, section []*tensor
 	go func() { loaded <- g.arena.bringIn(among(ready, absent)) }()
 	err = g.computeFor(b, whole, section, early)
 	if len(loaded) == 0 && !g.spareCores {
-		g.freeCores(b)
+		g.freeCores()
 	}
 	if err := errors.Join(err, <-loaded); err != nil {
 		return 0, err
