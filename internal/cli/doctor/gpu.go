@@ -9,6 +9,7 @@ import (
 
 // ExamineGPU checks that the GPU gives exact replies, and compares its speed with the CPU's.
 func ExamineGPU(ctx context.Context, cfg llama.Config) []Finding {
+	cfg.SoftwareGPU = true // llama.cpp lists such a device only if GGML_VK_VISIBLE_DEVICES names it.
 	device, err := llama.Probe(ctx, cfg)
 	switch device {
 	case "":

@@ -115,7 +115,7 @@ type Settings struct {
 	// the CPU. Try it on a machine whose integrated GPU is strong. See journal/engine-switches.md.
 	GPULayers int
 	// SoftwareGPU allows a Vulkan device that only imitates a GPU on the CPU. Such a device is slower
-	// than the CPU itself, and Mesa 22's crashes, so only tests turn this on.
+	// than the CPU itself, and Mesa 22's crashes, so only tests and the doctor turn this on.
 	SoftwareGPU bool
 	// GPUExperts is the number of layers that also keep their experts on the GPU. If it is not
 	// given, as many do as fit.
