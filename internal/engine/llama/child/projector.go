@@ -22,22 +22,23 @@ type projector struct {
 	// layouts remembers the pictures of recent prompts by their marks, so that a later turn need not decode them.
 	layouts map[string]layout
 
-	defaults    func() projectorParams
-	load        func(path string, _ modelHandle, _ projectorParams) uintptr
-	setLogger   func(callback, _ uintptr)
-	newBitmap   func(width, height uint32, rgb []byte) uintptr
-	freeBitmap  func(uintptr)
-	newChunks   func() uintptr
-	freeChunks  func(uintptr)
-	divide      func(handle, chunks uintptr, _ *projectorText, bitmaps *uintptr, count uint64) int32
-	chunkCount  func(chunks uintptr) uint64
-	chunkAt     func(chunks uintptr, i uint64) uintptr
-	textOf      func(chunk uintptr, count *uint64) *token
-	cellsOf     func(chunk uintptr) uint64
-	positionsOf func(chunk uintptr) int32
-	encode      func(handle, chunk uintptr) int32
-	encoded     func(handle uintptr) *float32
-	decodeTile  func(handle uintptr, _ contextHandle, chunk uintptr, encoded *float32, position, sequence, batchTokens int32, next *int32) int32
+	defaults    func() projectorParams                                                               `c:"mtmd_context_params_default"`
+	load        func(path string, _ modelHandle, _ projectorParams) uintptr                          `c:"mtmd_init_from_file"`
+	setLogger   func(callback, _ uintptr)                                                            `c:"mtmd_helper_log_set"`
+	newBitmap   func(width, height uint32, rgb []byte) uintptr                                       `c:"mtmd_bitmap_init"`
+	freeBitmap  func(uintptr)                                                                        `c:"mtmd_bitmap_free"`
+	newChunks   func() uintptr                                                                       `c:"mtmd_input_chunks_init"`
+	freeChunks  func(uintptr)                                                                        `c:"mtmd_input_chunks_free"`
+	divide      func(handle, chunks uintptr, _ *projectorText, bitmaps *uintptr, count uint64) int32 `c:"mtmd_tokenize"`
+	chunkCount  func(chunks uintptr) uint64                                                          `c:"mtmd_input_chunks_size"`
+	chunkAt     func(chunks uintptr, i uint64) uintptr                                               `c:"mtmd_input_chunks_get"`
+	textOf      func(chunk uintptr, count *uint64) *token                                            `c:"mtmd_input_chunk_get_tokens_text"`
+	cellsOf     func(chunk uintptr) uint64                                                           `c:"mtmd_input_chunk_get_n_tokens"`
+	positionsOf func(chunk uintptr) int32                                                            `c:"mtmd_input_chunk_get_n_pos"`
+	encode      func(handle, chunk uintptr) int32                                                    `c:"mtmd_encode_chunk"`
+	encoded     func(handle uintptr) *float32                                                        `c:"mtmd_get_output_embd"`
+
+	decodeTile func(handle uintptr, _ contextHandle, chunk uintptr, encoded *float32, position, sequence, batchTokens int32, next *int32) int32 `c:"mtmd_helper_decode_image_chunk"`
 }
 
 // projectorParams mirrors the C type struct mtmd_context_params.
@@ -91,25 +92,7 @@ func (m *model) loadProjector() (*projector, error) {
 		return nil, err
 	}
 	p := &projector{layouts: make(map[string]layout)}
-	err = bind(find, map[string]any{
-		"mtmd_context_params_default":      &p.defaults,
-		"mtmd_init_from_file":              &p.load,
-		"mtmd_helper_log_set":              &p.setLogger,
-		"mtmd_bitmap_init":                 &p.newBitmap,
-		"mtmd_bitmap_free":                 &p.freeBitmap,
-		"mtmd_input_chunks_init":           &p.newChunks,
-		"mtmd_input_chunks_free":           &p.freeChunks,
-		"mtmd_tokenize":                    &p.divide,
-		"mtmd_input_chunks_size":           &p.chunkCount,
-		"mtmd_input_chunks_get":            &p.chunkAt,
-		"mtmd_input_chunk_get_tokens_text": &p.textOf,
-		"mtmd_input_chunk_get_n_tokens":    &p.cellsOf,
-		"mtmd_input_chunk_get_n_pos":       &p.positionsOf,
-		"mtmd_encode_chunk":                &p.encode,
-		"mtmd_get_output_embd":             &p.encoded,
-		"mtmd_helper_decode_image_chunk":   &p.decodeTile,
-	})
-	if err != nil {
+	if err := bind(find, p); err != nil {
 		return nil, err
 	}
 	p.setLogger(purego.NewCallback(m.log), 0)
