@@ -19,9 +19,10 @@ The other fields were taken from the types in OpenAI's and Anthropic's JavaScrip
 ## Options
 
 - **Ignore every unknown field,** as most servers do. Nothing would break when a client changes, but a new sampler or format would be dropped with status 200. Rejected.
-- **List the harmless fields.** That was the first fix, and it lasts until a client's next version. So an unknown field also passes if it is off, or is named for caching, billing, routing or logging. A near miss never passes.
+- **List the harmless fields.** That was the first fix, and it lasts until a client's next version. So an unknown field also passed if it was off, or was named for caching, billing, routing or logging. A near miss never passes.
   A new setting that is on is refused. That is the one case in which a client's update can stop a chat, and the error names the field.
-  The rule is a guess from a name. `add_bos_token: false` and `cache_type_k` passed it, so such names are listed as we learn of them, and an unlisted setting that is on by default elsewhere would still be ignored when it is `false`.
+  The rule is a guess from a name. `add_bos_token: false` and `cache_type_k` passed it, and listing such names left the next one to be ignored. So `false` now passes only under a name that is known to be off by default, or that says so, as `disable_` does.
+  The five recordings and the vendors' packages send no other.
 - **Take unknown fields in a message or a tool for notes.** All that had been listed there were, and e4034fa7 ignored them. Content under a wrong name was then dropped with status 200. Two patches followed: a list of 37 names for content, and a rule for a message that has nothing else.
   Neither could say that the next unknown field is harmless, so both went, and the short lists came back. The five recordings and the packages of `TestRealClients` pass unchanged.
 - **Refuse a picture only in a user's message.** That was the first guess, and it fails opencode, which puts a tool's picture in a user's message after the result. So a message just after a result is let through too.

@@ -30,3 +30,12 @@ Two guesses were wrong. Our first forecast was up to eight times too high for th
 1.1 to 2.1 in the control group; the two times are now added (f0547fa). **Those corrections were fitted to these very cases.**
 
 **Not checked:** the term for downloading, a real disk, a model of hundreds of gigabytes, any other processor, and slow types of quantisation such as IQ2. A GPU is left out, and `show` says so.
+
+## The download for a long prompt
+
+On a running swarm, each from an empty folder, the page's forecast for the first token and what had come by then:
+
+| | a prompt of 30 bytes | of 3,000 |
+|---|---|---|
+| Granite, MB | 1,370; 1,364 | 1,422; 1,394 |
+| fledgling, MB | 2.8; 3.1 | 6.6; 6.4 |

@@ -28,14 +28,21 @@ Their real templates were not at hand to run, and no trained model of a new fami
 
 Of 6,000 random layouts, 2,397 were accepted at first, and 20 of those misread their own calls. Nearly all ended with a tab, which was not trimmed. One left its calls in the content, since a letter came before its first tag. Both causes are fixed. One layout that opens an argument with a closing tag is still accepted, and fails with an error.
 
+## Ids, lists and Python
+
+Three more shapes needed no reader of their own. An id is a slot whose text is thrown away. In a list, the bracket is taken for the start of the first call, and a later call is the dialect's second form.
+Keyword arguments become a dictionary, for the reader of Python's values that we had; the grammar changes only the outermost object's punctuation.
+
+**They are tested only on templates of our own.** We still could not get those of Solar Open or MiniMax M3, or one of LFM2 that shows a call, so none of the three is known to work.
+A template that prints strings without escapes stays refused, since its calls cannot be read back.
+
 ## What is still refused
 
 | markup | as in | what it would take |
 |---|---|---|
-| an id within a call | Solar Open, Mistral Small 3.2 | a slot for it, and ids of the form that the template demands |
-| a list of JSON objects | FireFunction | deriving what the table now says of Granite 3 |
-| Python's syntax, or tags named for their keys | LFM2, MiniMax M3 | a notation of their own, as Gemma has |
-| none, since the template never shows a call | Phi-4 mini | an entry in the table |
+| ids of nine characters | Mistral Small 3.2 | giving the template ids of the form that it demands |
+| tags named for their keys | MiniMax M3 | a notation of their own, as Gemma has, and the schema's type for each nested value |
+| none, since the template never shows a call | Phi-4 mini, LFM2.5-VL | an entry in the table |
 
 ## The count
 

@@ -30,7 +30,8 @@ To compare the parts in spite of the noise, one process changed between them at 
 | in parts, and every guess is read | 92 |
 | both | 91 |
 
-Guessing was the plan, and it lost: on this model only 42 to 55% of the guesses of absent experts are right. So guesses must now earn their place, and here next to none are read. They may pay on a large trained model, which we could not try.
+Guessing was the plan, and it lost: on this model only 42 to 55% of the guesses of absent experts are right. So guesses must now earn their place, and here next to none are read. On a trained model they pay.
+We meant to delete them, and first ran Granite in 750 MB on a busy host, changing between the two every four tokens. Of 168 absent experts in a token, it guessed 140, and the median token took 283 ms against 317 (88 tokens each).
 
 | on those two cores, in turns | tokens a second | MB for a token |
 |---|---|---|

@@ -22,7 +22,9 @@ and waiting for the dead one never ended. Windows itself should not leak that ha
 **The number is a file,** `cmd/kestrel/VERSION`, and the commit is added to it. It used to come from `git describe`, but tags do not survive every copy of a repository, so most builds had no number. The workflow refuses a tag that differs from the file.
 
 **Signatures are Sigstore's attestations,** which name the workflow and the commit. A key of the project's own would have to live in the same workflow's secrets, so it would prove no more, and could be lost.
-The workflow drafts the release, and a maintainer publishes it. It has been checked with actionlint, and has never run. Nor has the image or the compose file, for lack of a container runtime and a base image.
+The workflow drafts the release, and a maintainer publishes it. It passes actionlint, and has never run on GitHub. Its `make release` has run, and made six archives, four packages and their checksums.
+We had no container engine, so the Dockerfile's steps were run in a fresh Debian root from debootstrap. There, as the image's user and with no capabilities, the demo passed, and a donor joined as the compose file has it, stored copies and stopped on SIGTERM.
+`docker compose config` accepts that file. **Never run:** `docker build` itself, the image for Arm, the push, the signatures and the draft.
 
 **A page links to the project's archives** for the systems that its operator has none for. Fetching them, or their checksums, would have every `share` call on GitHub unasked. A build that is no release has nothing to link to.
 
