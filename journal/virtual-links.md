@@ -103,6 +103,9 @@ The third spoiled one long run in four. Another order made the sort recurse to a
 We found it by logging each node's allocations and next random number in every window. Those logs then agreed in seven runs of seven.
 For the same reason any change to the program gives another run. Repeats serve to find a bug again. They do not lessen the noise in a comparison.
 
+One cause outlasted that search, and failed the test of repeats 3 times in 21 on one build, while 88 runs on two other builds agreed. The runner wrote the index of the weights as a map, and so in a random order, in which each node then allocated it.
+We suspected files' times, inodes and load first, and a log of allocations showed nothing on a build that happened to be insensitive. What settled it was to keep each run's index: 3 of 48 runs differed, and a replay with an index gave that index's result, six times of six. The index is now a list.
+
 A wrong guess: we suspected the disk's free space, since runs that started together agreed. They had only read the same `/proc/stat`.
 We also blamed the random name of the scratch folder, and reads that are asked not to wait. Neither was the cause. Both are hidden all the same, since either could be.
 

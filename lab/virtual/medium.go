@@ -26,8 +26,14 @@ const (
 
 // An index says where the published weights of each slice lie.
 type index struct {
-	Files  []string
-	Slices map[manifest.Hash]origin
+	Files []string
+	// Slices is no map, since that would be encoded in a random order, which changes what the nodes allocate and so the run.
+	Slices []indexEntry
+}
+
+type indexEntry struct {
+	Slice  manifest.Hash
+	Origin origin
 }
 
 type origin struct {
@@ -37,10 +43,10 @@ type origin struct {
 
 // ShareWeights lets the nodes of a Net read the weights of each model from its one file, and so need next to no disk.
 func (n *Net) ShareWeights(models []*manifest.Manifest, files []string) error {
-	all := index{Files: files, Slices: map[manifest.Hash]origin{}}
+	all := index{Files: files}
 	for file, m := range models {
 		for i := range m.Len() {
-			all.Slices[m.Slice(i).Hash] = origin{file, m.Extents(i)}
+			all.Slices = append(all.Slices, indexEntry{m.Slice(i).Hash, origin{file, m.Extents(i)}})
 		}
 	}
 	var encoded bytes.Buffer
@@ -73,7 +79,10 @@ func OpenMedium(dir string) (*Medium, error) {
 	if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&all); err != nil {
 		return nil, err
 	}
-	m := &Medium{slices: all.Slices}
+	m := &Medium{slices: make(map[manifest.Hash]origin, len(all.Slices))}
+	for _, entry := range all.Slices {
+		m.slices[entry.Slice] = entry.Origin
+	}
 	for _, path := range all.Files {
 		file, err := os.Open(path)
 		if err != nil {
