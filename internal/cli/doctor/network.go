@@ -80,7 +80,7 @@ func checkReach(ctx context.Context, listen string, invite catalog.Invite) Findi
 	case reach == wire.ReachCone:
 		return found("router", OK, "this machine is behind NAT, but most peers can still connect by hole punching").advise(forwardAdvice)
 	case reach == wire.ReachSymmetric:
-		return found("router", Warning, "this machine is behind a strict NAT, so other peers behind NAT can connect to it only through a relay").advise(forwardAdvice)
+		return found("router", Warning, "this machine is behind a strict NAT, so most peers behind NAT can connect to it only through a relay").advise(forwardAdvice)
 	default:
 		return found("router", Warning, "no tracker said within %v whether peers can connect to this machine", reachTimeout).advise("Try again in a minute.")
 	}
