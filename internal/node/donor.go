@@ -92,7 +92,9 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 			CheckDrive:   func() error { return watchOwnDrive(cfg.DataDir) },
 		})
 		if cfg.Mirror.Any() {
-			n.run("mirror", donor.NewMirror(d.donor, cfg.Mirror).Run)
+			mirror := donor.NewMirror(d.donor, cfg.Mirror)
+			mirror.AwaitTrial = v.awaitVoucher
+			n.run("mirror", mirror.Run)
 		}
 		n.run("donor", d.donor.Run)
 		n.tasks.Go(func() { v.sent.KeepIn(n.ctx, filepath.Join(n.swarmDir, swarmdir.Sent)) })

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -19,6 +20,18 @@ const lentFilesPeriod = 5 * time.Second
 // trialPatience is how long a donor with no voucher holds its imports back, unless an order comes first. Trackers give no trial to a
 // newcomer that claims every slice, which then does not count for ten minutes.
 const trialPatience = time.Minute
+
+// hasVoucher reports whether a tracker has said that the donor has passed its probation.
+func (v *Volunteer) hasVoucher() bool {
+	_, err := os.Stat(filepath.Join(v.swarmDir, swarmdir.Voucher))
+	return err == nil
+}
+
+// awaitVoucher waits for as long as trialPatience until the donor has one.
+func (v *Volunteer) awaitVoucher(ctx context.Context) {
+	for began := time.Now(); !v.hasVoucher() && time.Since(began) < trialPatience && ctxtime.Sleep(ctx, time.Second/10); {
+	}
+}
 
 // A lender lends its owner's imported files to a donor.
 type lender struct {
@@ -48,7 +61,7 @@ func lendImports(v *Volunteer) *lender {
 		return slices.ContainsFunc(v.metadata.All(), func(m *manifest.Manifest) bool { return m.Contains(h) })
 	}
 	from := time.Now()
-	if _, err := os.Stat(filepath.Join(v.swarmDir, swarmdir.Voucher)); err != nil {
+	if !v.hasVoucher() {
 		from = from.Add(trialPatience)
 	}
 	l := new(lender)

@@ -47,6 +47,10 @@ func (c Mirrored) includes(m *manifest.Manifest) bool {
 	return (c.All || slices.Contains(c.Names, m.Name())) && c.Within.Wants(m.Name())
 }
 
+func (c Mirrored) includesAll(models []*manifest.Manifest) bool {
+	return !slices.ContainsFunc(models, func(m *manifest.Manifest) bool { return !c.includes(m) })
+}
+
 // Has reports whether a slice is in a released or staged version of a mirrored model.
 func (c Mirrored) Has(meta *metadata.Store, h manifest.Hash) bool {
 	return slices.ContainsFunc(meta.Models(), func(m *manifest.Manifest) bool { return c.includes(m) && m.Contains(h) })
@@ -55,6 +59,10 @@ func (c Mirrored) Has(meta *metadata.Store, h manifest.Hash) bool {
 // A Mirror makes a donor fetch all of some models, beside what the trackers order. Its copies are reported and counted like any others.
 // It does not announce its fetches, so that no tracker puts off a repair for one of them.
 type Mirror struct {
+	// AwaitTrial, if it is set, returns once the donor need no longer leave a slice for a tracker to test it with. A newcomer that has
+	// every slice can be given no trial, and then does not count for ten minutes. Set it before Run.
+	AwaitTrial func(context.Context)
+
 	donor  *Donor
 	models Mirrored
 	// counted is the latest count of the missing slices, or nil.
@@ -90,7 +98,7 @@ func (d *Donor) mirrorBytes() int64 {
 		return 0
 	}
 	models := d.cfg.Metadata.Models()
-	if !slices.ContainsFunc(models, func(model *manifest.Manifest) bool { return !m.models.includes(model) }) {
+	if m.models.includesAll(models) {
 		return 0
 	}
 	if last := m.counted.Load(); last != nil && slices.Equal(last.models, models) {
@@ -175,6 +183,10 @@ func (m *Mirror) fetchSome(ctx context.Context) (gained int) {
 	batch := m.missing()
 	if len(batch) == 0 || !m.mayFetch() || !m.donor.cfg.Trackers.Led() {
 		return 0
+	}
+	if m.AwaitTrial != nil && m.models.includesAll(m.donor.cfg.Metadata.Models()) {
+		m.AwaitTrial(ctx)
+		m.AwaitTrial = nil
 	}
 	holders, err := m.donor.cfg.Trackers.Holders(ctx, batch)
 	if err != nil {

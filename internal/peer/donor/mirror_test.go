@@ -1,8 +1,10 @@
 package donor_test
 
 import (
+	"context"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -76,4 +78,26 @@ func TestAMirrorKeepsTheRoomOfASliceThatItLosesDuringABatch(t *testing.T) {
 	runStuckMirror(t, s, d, fetches, mirrored.Name())
 	lose(mirrored.Slice(2))
 	s.Await("it keeps the room for both slices", func() bool { return withheldBytes(d) == lostBytes })
+}
+
+func TestAMirrorOfEverythingFetchesOnlyAfterItsTrial(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	n := s.Donors(1, 50)[0]
+	n.Donor.Halt("only its twin is to fetch")
+	m := s.Publish("only", 5)
+	s.Await("it has the manifest", func() bool { _, ok := n.Metadata.Model(m.ID()); return ok })
+	fetches := make(stuckFetcher, m.Len())
+	d, files := twin(t, n, donor.Config{Fetcher: fetches})
+	files.Room.SetLimits(2*m.Bytes(), 0)
+	mirror := donor.NewMirror(d, donor.Mirrored{All: true})
+	var waitedFirst atomic.Bool
+	mirror.AwaitTrial = func(context.Context) { waitedFirst.Store(len(fetches) == 0) }
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { mirror.Run(t.Context()) })
+	s.Await("the mirror is fetching", func() bool { return len(fetches) > 0 })
+	if !waitedFirst.Load() {
+		t.Error("it has not waited, and so may have every slice before a tracker can order one")
+	}
 }
