@@ -37,9 +37,25 @@ That still missed 200 MB, by up to 35. `test/outside/disk/large-donor-memory.py`
 **The enforced limit** is one on the process's data. An idle program has 127 MB that is mapped and never touched, which is why it once crashed under a limit of 200 MB, so the script adds that, and subtracts the program's own file.
 It is stricter than a limit on resident memory, since the heap's freed pages stay mapped: it found `WholeBytes`, which no profile of the live heap had shown.
 
+**More cores.** That passed on two cores, and failed on 13. We expected a larger heap, but the donor ended in `pthread_create`. The C library maps 8 MB for each thread's stack, which the limit counts, and a donor has a thread for each core and for each of 16 syncs.
+The figures are peaks of `donate` at its start, in single runs on a loaded machine, where the limit was 260 to 276 MiB mapped.
+
+| change | processors | mapped, MiB | resident, MiB |
+|---|--:|--:|--:|
+| stacks of 512 kB, set in `main`. A collection during the packages' start had already made 14 large ones | 32, on two cores | 361 | 182 |
+| stacks of 256 kB, set as the first packages start | the same | 300 | 185 |
+| garbage held to 15%, at most four processors, and `Len` without a list | 32 cores | 258 | 157 |
+| garbage held to 12%, unchecked slices listed by 12 bytes, and a digest for each file's version | two cores | 224 | 140 |
+
+The changes within a row were not measured apart. The script then held on 32 cores, with 144 MB for `donate` and 156 for `leave`, and on two with 154 and 159.
+Holding garbage to 12% about doubles the collector's work for each byte that a large donor allocates, which was not measured under uploads.
+
+**`--force`** took 386 MiB. It kept five maps with a place for every slice, and every tracker's answer. Forcing a part at a time was rejected: [donors that are forced together](../internal/store/retain/settle.go) exchange promises among all of their slices.
+It now keeps one sorted list of hashes, to which inventories refer by position, and works out the rest when it orders them. That takes 163 MiB, and holds under the limit with `--shrink --force`.
+
 **What remains.**
 
-- `--force` on a lowered `disk` still compares all slices, at about 1 kB each.
+- Making way, and so a forced donor whose slices are nearly all retired, still keeps about 300 bytes for each retired slice, by calculation.
 - Among over 16,384 slices, one that becomes scarcer during a round moves back only within its own part. It still needs its anchor's proof.
 - A seed proves 128 slices a second to a donor that is not trusted, so that one's `leave` takes 26 minutes.
 - The garbage collector is set at the start, so a donor that grows large within one run keeps the default until its next.

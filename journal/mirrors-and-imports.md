@@ -31,3 +31,11 @@ An expert's hash depends on neither the header nor the split, so the scan cuts e
 
 A mirror offers repairs the room of slices that nobody can send, and does not get it back. We looked for a way to keep both promises, and there is none. If a repair has no other room, either it waits for a source that may never return, or it takes that room.
 Once the source is back, the mirror could be completed only by taking the repaired slices below three copies again. The repair comes first, and the mirror's log says how much disk it lacks.
+
+## A mirror waits for its trial
+
+A newcomer that has every slice can be given no trial, and counts only after ten minutes. A mirror of a small catalogue often got there first: 20 of 24 that mirrored 13 slices were still on probation 12 s after they had filled.
+It showed only as two outside scripts whose set-ups timed out, which was put down to a busy machine. Six mirrors that all start full hang the first of those in the same way, though 150 ordinary runs of it did not.
+
+A mirror of every model now fetches nothing by itself until it has a voucher, or for a minute. All of 12 then counted in time.
+A mirror of only some models does not wait. It can still be tried with another model's slice, or, if it has kept all of its room, with one of its own, which it must first have.

@@ -1,6 +1,6 @@
 # Can the store, the donor and the volunteer's commands be made much smaller?
 
-**Decision.** Not under their present promises. Of about 42,000 lines, a reading of three quarters found about 450 that could go, and they have. This stands until a promise is given up.
+**Decision.** Not under their present promises. Of about 42,000 lines, a reading of three quarters found about 350 that could go, and they have. This stands until a promise is given up.
 
 **Problem.** The product is over its budget, and this part is nearly a third of it. One reader for users' files was expected to save 1,300 lines, and recording facts in place of inferring them 1,100.
 
@@ -22,7 +22,7 @@
 
 **Why a folder's id saves so little.** The guesses are how folders without an id are read, and those must open for ever. They would become the migration. A donor's claim is already such an id.
 
-## Mechanisms that no promise names
+## Mechanisms that seemed dispensable
 
 Each was looked at for removal with its tests, and stays.
 
@@ -30,7 +30,7 @@ Each was looked at for removal with its tests, and stays.
 |---|--:|---|
 | taking an old folder's models for the owner's | 35 | a guest's chat could evict a header or dense weights of the owner's, against I1 |
 | clearing a removal's mark after an older build has pulled the model again | 20 | `rm --withdrawn` could [delete the current version](bugs/rm-after-going-back-deletes-current.md). Keeping does not cover it, since such a pull is not recorded as kept |
-| a mirror's estimate of its room that has no source | 35 | [repairs would find no room](bugs/mirror-keeps-room-for-slices-with-no-source.md) |
+| a mirror's estimate of its room that has no source | 35 | [repairs would find no room](bugs/mirror-keeps-room-for-slices-with-no-source.md), against D24 |
 | leaving orders to donors that have spare retired copies | 110 | [last donated copies would go first](bugs/last-donated-copies-go-before-spare-ones.md) |
 
 ## What would pay
@@ -44,4 +44,4 @@ Only a change of promise.
 | only one process may use a data folder | 200 | `host` and `donate` cannot share one |
 | chunks from a web server are not kept across a stop | 280 | C4: the slices in flight are fetched again |
 
-**The wrong guess,** for the third time after [`retain`](what-is-kept.md) and [the first search](why-the-product-grew.md), was that code which grew by fixes must repeat itself. A first count by eye gave 1,100 lines, and the edits gave under half of that: a shared helper needs its own comment, and its callers keep their reasons.
+**The wrong guess,** for the third time after [`retain`](what-is-kept.md) and [the first search](why-the-product-grew.md), was that code which grew by fixes must repeat itself. A first count by eye gave 1,100 lines, and the edits gave a third of that: a shared helper needs its own comment, and its callers keep their reasons.
