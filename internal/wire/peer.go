@@ -47,13 +47,14 @@ const (
 	ReachDialable
 	// ReachCone means that the node is behind a cone NAT, which hole punching may get through.
 	ReachCone
-	// ReachSymmetric means that the node is behind a NAT that hole punching cannot get through.
+	// ReachSymmetric means that the node is behind a NAT that only a birthday punch from a cone NAT gets through.
 	ReachSymmetric
 )
 
 func (r Reach) String() string { return [...]string{"unknown", "dialable", "cone", "symmetric"}[r] }
 
 // Meets reports whether a node with reach r and one with reach other may be able to connect without a relay.
+// It leaves out birthday punches, which are too few to count on.
 func (r Reach) Meets(other Reach) bool {
 	return r == ReachDialable || other == ReachDialable || (r != ReachSymmetric && other != ReachSymmetric)
 }
