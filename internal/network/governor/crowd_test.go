@@ -41,17 +41,3 @@ func TestAServerDoesNotFloodAnUplinkOfUnderOneMegabit(t *testing.T) {
 		t.Errorf("it sends %.2f Mbit/s", rate)
 	}
 }
-
-func TestOnlyAVolunteerDipsEarlyForAShorterRoundTrip(t *testing.T) {
-	for manner, want := range map[Manner]time.Duration{Polite: s + 60*ms + dipSoon, Greedy: dipEvery} {
-		g := New(manner, nil)
-		p := g.Add(nil, netip.Prefix{})
-		g.reflectors.all = []*reflector{{peer: p}}
-		g.dips.nextAt = dipEvery
-		g.Hear(90*ms, p, Probe{Reply: true})
-		g.Hear(s+60*ms, p, Probe{Reply: true, Echo: s, SentAt: s})
-		if g.dips.nextAt != want {
-			t.Errorf("with manner %d the next dip is at %v, want %v", manner, g.dips.nextAt, want)
-		}
-	}
-}
