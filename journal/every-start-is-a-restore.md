@@ -38,6 +38,10 @@ A folder that does look copied keeps the fourth rule, since it has the evidence.
 
 Joining such a fork without the operator was not built. It would sign on the swarm's word, and the suspension already prevents the wrong answer.
 
+## The long walk
+
+`go test ./test -run UndoesAChange -walk.rounds 12 -walk.seed 31` passed at cae19238, on two busy cores: 144 steps of the guide in 747 s, and 204 with haste and killed commands in 1,335 s. It runs the tracker and the seed apart, so it tries `catch-up` and the joins, and not what `host` takes by itself.
+
 ## Wrong guesses
 
 - **That `host` could simply take a newer catalogue at each start.** A theft while the server is off then looked like a rollback, and raised no alarm. Now `/healthz` reports such changes until the operator has accepted them, unless the folder looked copied. Commands warn where they used to refuse, and `rotate-key --stolen` undoes the changes.
