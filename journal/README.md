@@ -94,6 +94,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [idle-tracker](idle-tracker.md): How a tracker with many slices rests.
 - [abandoned-queries](abandoned-queries.md): What an overloaded tracker wastes.
 - [control-share](control-share.md): Control traffic gets a fixed share of a server's link.
+- [calls-in-the-load-test](calls-in-the-load-test.md): Calls in the load test.
 
 ## Web servers
 
@@ -266,6 +267,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [documents-agree](documents-agree.md): Where the documents disagreed, and which side gave way.
 - [why-upkeep-does-not-shrink](why-upkeep-does-not-shrink.md): Can the store, the donor and the volunteer's commands be made much smaller?
 - [what-the-forks-code-buys](what-the-forks-code-buys.md): Can a simpler rule replace the code for forks?
+- [what-the-tracker-could-lose](what-the-tracker-could-lose.md): What the tracker could lose.
 
 ## The archive
 
