@@ -35,7 +35,10 @@ Once the source is back, the mirror could be completed only by taking the repair
 ## A mirror waits for its trial
 
 A newcomer that has every slice can be given no trial, and counts only after ten minutes. A mirror of a small catalogue often got there first: 20 of 24 that mirrored 13 slices were still on probation 12 s after they had filled.
-It showed only as two outside scripts whose set-ups timed out, which was put down to a busy machine. Six mirrors that all start full hang the first of those in the same way, though 150 ordinary runs of it did not.
+It was found through a script whose set-up had timed out, `donors-of-one-network-forced-together-lose-slices`. Six mirrors that all start full hang that in the same way, but 150 ordinary runs of it did not, so this is only its likeliest cause.
 
 A mirror of every model now fetches nothing by itself until it has a voucher, or for a minute. All of 12 then counted in time.
 A mirror of only some models does not wait. It can still be tried with another model's slice, or, if it has kept all of its room, with one of its own, which it must first have.
+
+**What is left.** A donor that lacks just one slice can end up in the same state. Progress on probation belongs to the session, so if that moves from TCP to UDP during the trial, the donor starts again with every slice.
+The set-up of `proofs-jam-the-seeds-disk` still stuck in two of four runs on a busy machine, and the one that was examined had this cause. The remedy is for a tracker to carry probation across such a move.

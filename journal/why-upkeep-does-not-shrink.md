@@ -1,6 +1,6 @@
 # Can the store, the donor and the volunteer's commands be made much smaller?
 
-**Decision.** Not under their present promises. Of about 42,000 lines, a reading of three quarters found about 350 that could go, and they have. This stands until a promise is given up.
+**Decision.** Not under their present promises. Of about 42,000 lines, a reading of three quarters found about 290 that could go, and they have. This stands until a promise is given up.
 
 **Problem.** The product is over its budget, and this part is nearly a third of it. One reader for users' files was expected to save 1,300 lines, and recording facts in place of inferring them 1,100.
 
@@ -10,10 +10,10 @@
 
 | candidate | expected | found | outcome |
 |---|--:|--:|---|
-| the seed's two readers as one | 300 | 105 | built. `Origin` now reads replaced versions too |
+| the seed's two readers as one | 300 | about 105 | built. `Origin` now reads replaced versions too |
 | one reader for all users' files | 1,300 | under 200 | not built, since its first step fell short |
-| one lookup, one verification and one reader of lists in the store; one test for the same file or disk | 200 | 120 | built |
-| one helper for "end this task when a check fails", written six times | 250 | 50 | built, as `ctxtime.Watch` |
+| one lookup, one verification and one reader of lists in the store; one test for the same file or disk; smaller repeats | 200 | about 160 | built |
+| one helper for "end this task when a check fails", written six times | 250 | 19 | built, as `ctxtime.Watch` |
 | a folder's id in place of guesses about mount points; one mark of privacy; one file of state | 1,100 | about 50 | not built |
 | making way for an order through shedding's dispatcher | 150 | about 50 | not built |
 | one helper for files that are saved when they change; one for backing off | 100 | about 15 | not built: each helper is as long as what it replaces |
@@ -44,4 +44,4 @@ Only a change of promise.
 | only one process may use a data folder | 200 | `host` and `donate` cannot share one |
 | chunks from a web server are not kept across a stop | 280 | C4: the slices in flight are fetched again |
 
-**The wrong guess,** for the third time after [`retain`](what-is-kept.md) and [the first search](why-the-product-grew.md), was that code which grew by fixes must repeat itself. A first count by eye gave 1,100 lines, and the edits gave a third of that: a shared helper needs its own comment, and its callers keep their reasons.
+**The wrong guess,** for the third time after [`retain`](what-is-kept.md) and [the first search](why-the-product-grew.md), was that code which grew by fixes must repeat itself. A first count by eye gave 1,100 lines, and the edits gave a quarter of that: a shared helper needs its own comment, and its callers keep their reasons.
