@@ -741,7 +741,7 @@ class Judge:
                 words[e["args"][1]] = e["args"][3]
             self.check("G1 G5 G12", e["listed"] == want and (not before or e["catalog"] > before["catalog"] or e["args"] == ["ban"]), "the catalogue is not as commanded", e, e["listed"])
             if before and e["by"] == before["by"] and "discards" in e:
-                retires = set(before["listed"].values()) - set(e["listed"].values())
+                retires = {*before["listed"].values(), *before["staged"].values()} - {*e["listed"].values(), *e["staged"].values()}
                 lasts = what == "discard" or before["discards"] and not retires and "--stolen" not in e["args"]
                 self.check("D18 discard", e["discards"] == lasts, "a discard ended early" if lasts else "a discard outlasted a retirement", e, e["args"])
             if what == "publish" and name in words:
