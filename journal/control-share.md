@@ -83,6 +83,30 @@ That row's longer waits do not come from the replies: with the old share, seed 7
 
 **While ten chatters arrive a second, 85% is out of reach.** The manifest and the catalogue take 4.5% of the link, handshakes 3%, first answers 3%, and the steady shares with their acknowledgements 6%. Only the first could be moved, by having peers serve the manifest.
 
+## The start, the dips and the end
+
+We counted the seed's and the tracker's packets by kind, and the governor's ticks by what limited them. Each row is one run a seed, with no failed chat.
+
+| | seeds | in the arrivals | afterwards | the whole run | p99 excess, s |
+|---|--:|--:|--:|--:|--:|
+| 20d33b70, with the ten rules back | 7411 | 80 | 90 | 84.4 | 66 |
+| ef5a2a64: [short connection ids](interjections.md) | 9301, 9302 | 80, 81 | 88, 92 | 83.4, 86.5 | 65, 66 |
+| that, with a start at 10 Mbit/s and no early dips | 9301 | 80 | 90 | 84.5 | 66 |
+| a later scheduler, an early report, and no early dips (0d7b4687) | 9321 to 9323 | 80, 78, 80 | 92, 88, 93 | 85.6, 82.4, 85.9 | 65, 68, 66 |
+| **869ae955: a later scheduler, and the early report** | 9331 to 9333 | 80, 80, 80 | 91, 90, 88 | **85.3, 84.3, 83.3** | 66, 63, 62 |
+
+**The aim of 85% over the whole run is still missed on two seeds of three.** "Afterwards" here lasts until the last chat ends.
+
+**The p99 of 72 to 75 s is gone.** Seed 7411 gives 66 s at 20d33b70, whose scheduler has the ten rules again.
+
+- **An early report.** Until the seed's first report of its load, the tracker took a fifth of the link. A seed now reports within a second when its load has risen by a quarter. By arithmetic that is worth half a point, which is less than these runs can show.
+- **No early dips: reverted.** Each newcomer is first timed through the seed's standing queue, so the seed dipped in 4 to 7% of its ticks, where 1.5% is planned. That idles under 1% of the link.
+  But the dips are what uncovers that queue. Without them it filled the whole buffer on seed 9322. The tracker's packets were lost, chatters turned to TCP and to the seed as a stand-in, and weights fell to 45% for five seconds.
+- **A start at 10 Mbit/s, in place of 30: not kept.** It cut the first ten seconds' lost packets from 13% of the link to 1.5%. But a dropped packet takes no time on the link, so the weights stayed at 67%, and a fast seed would start later.
+
+While ten chatters arrive a second, these take the link, in percent: the manifest and the catalogue 4.2, lists of peers 3.5, two QUIC handshakes 2.4, the seed's refusals and acknowledgements 2.4, probes and replies 1.1, and the dial-back 0.9.
+The runs differ most in their last seconds, when the seed may be asked for little: that costs 0 to 2 points. Peers that serve the manifest would gain 2. We did not build that, since a real model is tens of thousands of times its manifest.
+
 ## What still grows with the crowd
 
 A heartbeat's answer every 10 s and one "busy" every 15 s come to about 25 bytes a second for each waiting peer. That is a tenth of 10 Mbit/s at 5,000 chatters. Introductions through NAT are not paced either; each peer rations its own dials.
