@@ -44,7 +44,7 @@ We thought that the sharing of the links was too small to matter. At the target'
 | the perfect swarm sorts by a stored rank | None shows. A new seed of the target still takes 20 s to prepare. |
 | loops that keep idle cores awake | Half the speed. The 32 cores were probably 16 with two threads each. |
 
-Each left every result the same to the last digit. The target now runs at 62 to 68 GB a second on 17 of 32 cores, against 25 to 35 on a machine of eight. That is about 55 minutes for its 183 TB, by extrapolation: **no run has reached the end.**
+Each left every result the same to the last digit. Between 200 and 400 s the target ran at 62 to 68 GB a second, on 17 of 32 cores, against 25 to 35 on a machine of eight. That is about 55 minutes for its 183 TB, by extrapolation: **no run has reached the end.** Two runs side by side made 45 to 60 each.
 A step of 700 chats took 8 ms. Of that, the hosts' work over 32 cores was 1.6 ms, but their phase took 4, since the slowest host took 2 to 3. Sharing took 2.2, sending 0.9, and looking on 0.9.
 
 What stands in the way is 5 GB for each second of a core. The scheduler is three quarters of that, and no function has over 4% to itself. After that come the barriers, and the sharer's rounds, which could be parallel if they added up whole numbers.

@@ -59,6 +59,8 @@ We replayed the engines' asks through five orders of eviction. These are the sec
 
 Even an eviction that knew the future would leave ratios of 11 and 7. A possible one gains a tenth, which does not pay for counts that the store would have to keep across restarts.
 
+On 40 fresh swarms from 9401, the p99 ratio is 1.38 at d35ee637, and 1.35 with 20d33b70's scheduler. The worst is 20, which is 14.5 s against 0.7. All ten that are over 3 have a p99 under 25 s.
+
 ## A wrong guess
 
 We thought that a cache's size could be set last, and the drawing then looped for ever. Giving a group a disk adds a draw to each of its nodes, which changed their chats, so a swarm that had fitted no longer did. Every volunteer now has a disk from the start.

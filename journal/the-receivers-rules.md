@@ -1,6 +1,6 @@
 # Which of the receiver's rules still pay
 
-**Decision.** Nine rules are gone, and one larger window in a crowd has replaced the standing asks. A stop's cost by the downlink stays. This stands.
+**Decision.** Seven rules are gone, and one larger window in a crowd has replaced the standing asks. A stop's cost by the downlink, free dials of idle holders and the exceptions for slices with few sources stay. This stands.
 Ten went at first, at f8112311, on the evidence of small swarms. [The whole target got two fifths slower](where-the-time-goes.md#what-only-the-full-size-showed), so they came back until [we had found why](#the-second-removal).
 
 ## The trials
@@ -55,7 +55,7 @@ So the dials, which we had blamed, were innocent. Two things cost the tail.
   [Fetching for the reply](first-copies.md) and [stops that overtake](the-slowest-turns.md) give the front its share back.
 
 With both, the stop's cost and the seed's later simplifications, p99 was at least 48.4 s by 260 s, against 45.3 and 46.1 in two runs with all the rules. The typical open turn was 11 s late and not 15, and the slowest 1% of them 67 and not 76 to 83.
-A like version that ran to 400 s gave 62 s against 67, and a mean of 17 against 22. All of `launch-night` to 150 s has the same mean as before, 8.5 s, and a worst turn of 50 against 46.
+**At 400 s it was 70.3 s against 67.3, with a mean of 23.0 against 22.1,** so neither gained. The worst turn went from 216 s to 157. A like version without rare misses gave 62 s and a mean of 17, but [lost in `launch-night`](the-whole-target.md). All of `launch-night` to 150 s has the same mean as before, 8.5 s, and a worst turn of 50 against 46.
 
 | the worst excess of `stops` on virtual packets | seed 9861 | 9862 | 9863 | 9864 |
 |---|--:|--:|--:|--:|
@@ -63,6 +63,18 @@ A like version that ran to 400 s gave 62 s against 67, and a mean of 17 against 
 | without, at 0.5 | 6.6 | 6.9 | 11.3 | 7.9 |
 
 The mean fell from 9.0 to 6.8 s. But the simulated p99 of `real-day` rose from 14.0 to 15.4 s over three seeds, with nearly the same changes.
+
+**Swarms whose copies are spread thin need two of the nine,** which neither the target nor 120 drawn swarms showed. d90e839c lacked them, and the figures above are without them. These are simulated, as p99; mean.
+
+| | seeds, from 9601 | all the rules | d90e839c | with free dials, and the exceptions for few sources |
+|---|--:|--:|--:|--:|
+| `tight-repair` | 2 | 5.4; 1.7 | 8.7; 2.1 | 5.9; 1.9 |
+| `home-links` | 2 | 58; 26.8 | 68; 28.4 | 64; 27.0 |
+| the same | 7 | 63; 30.0 | | 62; 31.0 |
+| `walled-holders` | 7 | 64; 15.1 | | **78; 17.6** |
+
+**The last row is a loss that remains.** There all depends on helpers, which help only while they are idle. With `CrowdAheadS=0` it is 68; 15.2, but with 0.5, or with standing asks in the window's place, about 74; 17.1.
+We kept the window for the typical turn of large crowds. A helper that weighed a wish's urgency against that of the asks which keep it busy might give both.
 
 Three more were tried, and stay. Without rare misses, the record of passed chunks and `PrefetchSlackS`, the mean of all `launch-night` to 150 s went from 8.5 to 10.9.
 Without `OverdueGain`, and with a source's rate remembered for longer, holders that had fallen silent kept a repair waiting for over 20 s, in one of the scripts.

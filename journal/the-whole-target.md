@@ -28,6 +28,7 @@ Each row differs from the first of its group only as it says. The simulator chan
 | without the three deleted rules, the record of fast receivers, and free dials for a scarce miss | 147 | 109 | 74 | 65.0 | 19.8 |
 | [a trial of the receiver](the-slowest-turns.md), with stops that overtake and a forecast of the bulk's loss | 163 | 108 | 70 | 63.7 | 21.0 |
 | that, with one window for standing asks, and no early slices, rare misses or passed chunks | 169 | 117 | 75 | 62.0 | 17.0 |
+| **what shipped,** but for `BulkLossShare=0.12` and [the two rules that came back](the-receivers-rules.md#the-second-removal) | 157 | 111 | 80 | **70.3** | 23.0 |
 
 The first ten seconds of that fall are the simulator's and the transport's, and not the scheduler's. Mending the model gave 77.8 to 69.7, and the short messages the rest.
 
@@ -76,5 +77,6 @@ Where it has enough, we miss the aims of 1.35, and 0.85 with drafts. Where uplin
 
 ## Wrong guesses
 
+- **That the first 400 s give nearly all of p99.** On another seed the bound went from 70 s then to [87.5 s by 940 s](where-the-time-goes.md#the-whole-target-in-simulation). No variant above was run that far.
 - **That the turns which wait for the seed set p99.** They are the worst hundred. The next hundred are chats of 500 Mbit/s, which lose 45 to 65 s in their replies' 400 stops, and there are many more just behind them.
 - **That the whole target would end on eight cores in 95 minutes.** It carried 25 to 35 GB a second of 183 TB, and gave no figure when we stopped it. Progress now prints the bound, and Ctrl-C prints the tables.

@@ -1,6 +1,7 @@
 # Where the time goes
 
-**Decision.** Work on two things next: the order of a launch's first copies, and which peers a chat is connected to. Judge every change to the scheduler at the target's size too, since small swarms hid a loss of two fifths. This stands.
+**Decision.** Work next on the slow turns that come after the target's peak, on which peers a fast chat is connected to, and on wrong guesses. [The order of first copies](first-copies.md) has no more to give.
+Judge every change to the scheduler [at the target's size](the-whole-target.md) too, since small swarms hid a loss of two fifths. This stands.
 
 `kestrel-lab sim` prints these tables, and `kestrel-lab run` writes them to `phases.txt`. No turn in them was wrong or failed, and each column is one run.
 
@@ -10,41 +11,65 @@ The *floor* is the time that a chatter's own downlink needs for the slices that 
 
 | first chats, in seconds | the target, on real nodes | the target's first 400 s, simulated | `flat-machines`, on virtual packets |
 |---|--:|--:|--:|
-| version; seed | c652f087; 102 | e4034fa7; 8301 | today's scheduler; 8421 |
-| chats | 10,000 | the 847 that ended | 24 |
-| **a typical chat; the limit; the floor** | **375; 334; 309** | **263; 223; 201** | **115; 95; 76** |
+| version; seed | c652f087; 102 | 581e4796, nearly; 8301 | 20d33b70; 8421 |
+| chats | 10,000 | the 776 that ended | 24 |
+| **a typical chat; the limit; the floor** | **375; 334; 309** | **262; 223; 201** | **115; 95; 76** |
 | joined, since its start: half; 90%; last | 0.5; 1.4; 13 | 0.2; 0.2; 0.3 | 0.2; 0.2; 0.2 |
-| the dense weights took | 42; 125; 270 | 26; 42; 53 | 17; 30; 33 |
-| the prompt took | 256; 776; 1,852, from the start | 154; 214; 280 | 61; 119; 138 |
-| the reply took | | 74; 115; 162 | 27; 45; 60 |
-| the whole chat took | 375; 1,067; 1,991 | 263; 327; 395 | 115; 174; 213 |
-| the same at the limit | 334; 1,018; 1,393 | 223; 293; 370 | 95; 150; 185 |
-| it ended, on the run's clock | 1,001; 1,771; 3,017 | | 198; 267; 275 |
-| the same at the limit | 948; 1,727; 3,000 | | 175; 247; 250 |
-| **excess: typical; the slowest 1%** | **46; 417** | **51; 185** | **38; 46** |
-| the same at the limit | 18; 55 | 19; 128 | 18; 19 |
-| **the fastest 90% spend:** computing | 0.5% | 0.6% | 3% |
-| receiving at the downlink's full rate | 85.5% | 79% | 66% |
-| waiting for busy sources, or for want of a connection to idle ones | 6.8% | 9% | 25% |
-| waiting for last chunks and round trips | 6.6% | 6% | 5% |
-| waiting for the seed's first copy | 0.1% | 3% | 0.4% |
-| receiving what they do not need, joining, and the disk | 0.5% | 3% | 1% |
+| the dense weights took | 42; 125; 270 | 26; 42; 66 | 17; 30; 33 |
+| the prompt took | 256; 776; 1,852, from the start | 161; 222; 269 | 61; 119; 138 |
+| the reply took | | 66; 107; 163 | 27; 45; 60 |
+| the whole chat took | 375; 1,067; 1,991 | 262; 325; 396 | 115; 174; 213 |
+| the same at the limit | 334; 1,018; 1,393 | 223; 292; 365 | 95; 150; 185 |
+| it ended, on the run's clock | 1,001; 1,771; 3,017 | 335; 389; 400 | 198; 267; 275 |
+| the same at the limit | 948; 1,727; 3,000 | 300; 361; 386 | 175; 247; 250 |
+| **excess: typical; the slowest 1%** | **46; 417** | **58; 138** | **38; 46** |
+| the same at the limit | 18; 55 | 20; 130 | 18; 19 |
+| **the fastest 90% spend:** computing | 0.5% | 0.5% | 3% |
+| receiving at the downlink's full rate | 85.5% | 78% | 66% |
+| waiting for busy sources, or for want of a connection to idle ones | 6.8% | 12% | 25% |
+| waiting for last chunks and round trips | 6.6% | 1.4% | 5% |
+| waiting for the seed's first copy | 0.1% | 1.3% | 0.4% |
+| receiving what they do not need, joining, and the disk | 0.5% | 7% | 1% |
 
 [The real nodes' page](real-peers-at-the-target.md) has that run's other phases, its processors and disks, and what was not real. Its excess is over all 20,000 turns. The other two instruments give processors and disks no time.
-A whole chat is within 1.1 to 1.2 times the limit. A typical chat's excess is 2 to 2.7 times the limit's.
+A whole chat is within 1.1 to 1.2 times the limit. A typical chat's excess is 2 to 3 times the limit's.
+The simulated version lacks [the two rules that came back](the-receivers-rules.md#the-second-removal), and has `BulkLossShare=0.12`.
 
 **Why the last were last.**
 
 - *On real nodes, a slower machine.* The 200 slowest turns all ran on one that was short of CPU. On the 34 least loaded machines p99 is 115 s.
-- *In the simulated target, waiting for the seed.* The slowest 1% all have 2.5 Gbit/s, and arrived at 18 s on average. They need only 41 s of their own link, but the model takes 190 s to leave the seed.
-  Of their 195 s of excess, 105 went to that, 27 to busy neighbours while others idled, and 25 to bytes that they did not need. A perfect swarm loses 121 s on them too.
+- *In the simulated target, waiting for the seed.* The slowest 1% all have 2.5 Gbit/s, and arrived at 7 s on average. They need only 41 s of their own link, but the model takes 190 s to leave the seed.
+  Of their 147 s of excess, 107 went to that, and 26 to guesses for which they had time to spare. A perfect swarm loses 130 s on them too.
 - *In `flat-machines`, waiting for others.* [Demand equals supply](the-gap-in-flat-machines.md), so everyone queues. The last has the slowest downlink and a large need, and stays through the whole peak.
 
 ## The whole target in simulation
 
-**It has not run to its end, and it would not in an hour.** On shared cores it carried 96 of about 190 TB in 100 minutes. So the question for a machine of its own was what the target's p99 is, and where its slowest chats lose their time.
-There it carried 30 to 35 GB a second, on about ten of 32 cores, beside two other runs. We stop it at 400 s instead, and take the 200th worst turn, which is the p99 of 20,000. That is a lower bound, since open and later turns may yet pass it.
-In the long run, the open turns' lateness at p99 stayed under 52 s from 400 to 840 s.
+**Its p99 is at least 87.5 s, where the aim is 80 and a perfect swarm has about 60. It has still not run to its end.** We stopped it at 940 s, after 115 of about 183 TB, when that bound was rising by 0.7 s in every ten.
+These are the version above on the fresh seed 9101, side by side on 32 cores. In one run the seed, a tracker and a fifth of the donors died for 20 s, at 140 s and again at 600 s. No turn failed in either.
+
+| at, s | 200 | 400 | 600 | 700 | 800 | 900 | 940 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| p99 of all 20,000 turns is at least | 39.5 | 70.4 | 74.9 | 76.5 | 78.5 | 84.6 | **87.5** |
+| the same with the deaths | 44.3 | 76.1 | 77.5 | **78.3** | | | |
+| open turns, without deaths | 2,063 | 3,672 | 4,068 | 4,011 | 3,858 | 3,723 | 3,670 |
+| the lateness of their slowest 1% | 61 | 60 | 63 | 66 | 70 | 81 | 88 |
+
+**So the first 400 s do not give p99,** as we had believed. A second group of slow turns grows after the peak. We have no table of causes for it, and no run of the earlier scheduler went past 610 s, so it may be new.
+The deaths cost at most 6 s of the bound, where 30 are allowed.
+
+The run with deaths was stopped at 720 s, and gave the fullest table so far. It has the 3,353 first chats that had ended, and so few of the slowest links.
+
+| seconds | half | 90% | last |
+|---|--:|--:|--:|
+| joining | 0.2 | 0.2 | 0.3 |
+| the dense weights; the floor | 28; 24 | 44; 40 | 68; 40 |
+| the prompt; the floor | 186; 164 | 300; 282 | 393; 358 |
+| the reply; the floor | 74; 51 | 130; 95 | 214; 158 |
+| **the whole chat; the limit** | **292; 265** | **430; 414** | **521; 490** |
+| excess; at the limit | 47; 21 | 70; 40 | 195; 143 |
+
+The fastest 90% spend 85% of their time receiving what they need, 0.5% computing, 7% waiting for busy neighbours, 4.5% on wrong guesses and others' slices, and 2% on last chunks.
+The slowest 1% all have 2.5 Gbit/s, and lose 76 of their 142 s to the seed. Among the 200 worst turns, those that began after 200 s have that link too, and lose about 70 s to busy neighbours while other holders idle.
 
 ## What only the full size showed
 
@@ -57,11 +82,11 @@ In the long run, the open turns' lateness at p99 stayed under 52 s from 400 to 8
 | f8112311: without the ten rules, and with [first copies that overtake](first-copies.md) | 151 | 109 |
 | the same, without the simulator's strict overtaking (216845dc) | 149 | stopped |
 | 723093cb: f8112311 with first copies in the layers' order, which had a fault | over 200 by 300 s | stopped |
-| **today's scheduler:** f8112311 with the ten rules again | 115 | 78 |
+| **20d33b70:** f8112311 with the ten rules again | 115 | 78 |
 
 The mean excess so far was 19 s at e4034fa7, 24 with one forecast and 26 without the rules. So one forecast trades the typical turn for the slowest, and first copies that overtake, or the simulator's overtaking, may give its gain back.
 
-Without the rules, the fastest 90% lost 58 s in their replies and not 32, and 36 s to the wrong neighbours and not 16. Donors fetched half as much for others, and chats dialled less. So we suspect the free dials of idle holders.
+Without the rules, the fastest 90% lost 58 s in their replies and not 32, and 36 s to the wrong neighbours and not 16. Donors fetched half as much for others, and chats dialled less. We suspected the free dials of idle holders, [wrongly](the-whole-target.md).
 
 - **500 chatters did not show it.** On half of `release-night` to 330 s, the tenth worst turn was 116 s at e4034fa7, 122 without the rules, and 133 with them and the other changes. That is within the luck of one seed.
 - **We first blamed the simulator,** whose overtaking had doubled a small `launch-night`. The fourth row refutes that.
@@ -73,7 +98,7 @@ On virtual packets, `flat-machines` with seed 8421 gave these p99 and mean exces
 |---|--:|--:|
 | e4034fa7 | 56.9; 26.3 | 41 |
 | [the leaner transport](thin-uplinks.md), [steady queues](steady-queues.md), and first copies that overtake | 51.7; 24.4 | 27 |
-| **one forecast,** which is today's scheduler | **46.2; 23.5** | 26 |
+| **one forecast,** which is 20d33b70's scheduler | **46.2; 23.5** | 26 |
 | without the ten rules | 46.4; 24.5 | 27 |
 | that, with the deaths of `flat-outage` | 54.9; 28.3 | 26 |
 
@@ -100,10 +125,10 @@ The host was busy during 56a64e4b's first two, of which one ran past the scenari
 | libtorrent with BBR | cut off | 117 | 75 |
 | with Cubic, on two shared cores | 96 | 99 | 59 |
 
-Kestrel's run that was cut off had one turn still open, where the same seed with loss had ended by 186 s. Its logs were lost, and it may have been a stall. On virtual packets, with today's scheduler, that seed ends within 180 s, with a p99 excess of 10 s.
+Kestrel's run that was cut off had one turn still open, where the same seed with loss had ended by 186 s. Its logs were lost, and it may have been a stall. On virtual packets, at 20d33b70, that seed ends within 180 s, with a p99 excess of 10 s.
 
 ## What stands in the way
 
-- **The seed's 190 s.** No order can shorten them, but [a better one](first-copies.md) took a fifth to a third off the slowest turns of 500 simulated chatters. It has not shown on packets.
-- **Idle uplinks behind NAT.** At the simulated peak, fast uplinks that can be dialled carry 93% needed bytes. Those behind NAT are 63% of all capacity, and carry 68%. [Punching symmetric NAT](punching-symmetric-nat.md) is measured, and not built.
-- **The instruments.** The target's front takes a quarter of an hour to simulate, and uses a third of the cores. A crowd that is large enough to show these effects has not run on packets with the governor.
+- **The seed's 190 s.** No order can shorten them. The chats that wait for them are now within 20 s of a perfect swarm's, and they are too few to set p99.
+- **Idle uplinks behind NAT.** At the simulated peak, fast uplinks that can be dialled carry 93% needed bytes. Those behind NAT are 63% of all capacity, and carry 66%. The scenarios' rules leave out [punching symmetric NAT](punching-symmetric-nat.md).
+- **The instruments.** The whole target takes [about an hour of 32 cores](simulation-on-all-cores.md#on-32-cores) to simulate, and only half of them are busy. A crowd that is large enough to show these effects has not run on packets with the governor.
