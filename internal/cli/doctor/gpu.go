@@ -2,6 +2,8 @@ package doctor
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
@@ -28,11 +30,20 @@ func ExamineGPU(ctx context.Context, cfg llama.Config) []Finding {
 	onCPU := cfg
 	onCPU.CPUOnly = true
 	for i, where := range []string{"GPU", "CPU"} {
-		speed, err := llama.MeasureSpeed(ctx, []llama.Config{cfg, onCPU}[i])
-		if err != nil {
-			return append(findings, found("speed", Failed, "on the %s: %v", where, err))
-		}
-		findings = append(findings, found("speed", OK, "on the %s, a model of four layers reads %.0f tokens a second, and writes %.0f", where, speed.Prompt, speed.Reply))
+		findings = append(findings, timeEngine(ctx, []llama.Config{cfg, onCPU}[i], where))
 	}
 	return findings
+}
+
+func timeEngine(ctx context.Context, cfg llama.Config, where string) Finding {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	speed, err := llama.MeasureSpeed(ctx, cfg)
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return found("speed", Warning, "on the %s, a model of four layers is too slow to be timed in two minutes", where)
+	case err != nil:
+		return found("speed", Failed, "on the %s: %v", where, err)
+	}
+	return found("speed", OK, "on the %s, a model of four layers reads %.0f tokens a second, and writes %.0f", where, speed.Prompt, speed.Reply)
 }
