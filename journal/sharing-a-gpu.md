@@ -14,7 +14,7 @@ On a GPU each batch reads every expert. A history of 4,107 tokens read them 5.5 
 | **one batch of 8,192, which no message ends, and which gets memory before any layer does** | Up to that length, a prompt is one batch, and so one reading |
 
 A card that has no room for that batch gets no layers, unless `--gpu-layers` asks. For a model of DeepSeek's shape the plan leaves out 8 GB, and gives 12 GB six layers.
-The next turn evaluates again up to 8,192 tokens, in the one reading that its own tokens would have needed. The number of readings follows from the batches, and was not counted again.
+The next turn evaluates again up to 8,192 tokens, in the one reading that its own tokens would have needed. On the software device, a history of five messages reads each expert once.
 
 ## Free memory
 
@@ -25,6 +25,15 @@ If that is not enough, the model is loaded all the same, with a warning. Only th
 
 It used to wait for the whole reply. A second context would take a quarter of the card from experts for good. Instead, a chat that has had the context for a second copies its conversation to RAM when another waits.
 It then keeps the context for a second and ten times what a swap takes. The long reply's log probabilities stay the whole file's. DeepSeek V4 does not swap, since restoring its window changes its logits.
+
+## Damage to an expert that no chat needs
+
+A layer that is wholly on the disk is uploaded before a chat. If one of its files had rotted and the swarm was gone, that upload failed the chat after a minute, though the chat never picked the expert.
+Repeating the tests showed it, whenever a fill had completed a layer in time. The upload now downloads nothing, and the layer is left to be loaded on demand.
+
+## The doctor
+
+`kestrel doctor --gpu` passes its guard on the software device, which it uses if `GGML_VK_VISIBLE_DEVICES` names it. Its timing had not ended there after 14 minutes, so it now gives up after two.
 
 ## Not done
 

@@ -86,6 +86,14 @@ func (f *feeder) supply(ctx context.Context, need ipc.Need) (located []manifest.
 		// then fetches them again.
 		_ = f.weights.Verify(slice)
 	}
+	locating, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	if need.Optional {
+		if !f.weights.Ready(need.Slices) {
+			return nil, func() {}, fs.ErrNotExist
+		}
+		giveUp() // Locate would wait for a file that it finds to be gone.
+	}
 	group, release, err := engine.AcquireFirst(f.weights, need.Slices, func(group []int) (func(), error) { return f.acquire(ctx, group) })
 	if err != nil {
 		return nil, func() {}, err
@@ -95,7 +103,7 @@ func (f *feeder) supply(ctx context.Context, need ipc.Need) (located []manifest.
 		// Record the file as checked, because the child verifies it as it reads. If that fails, the
 		// child reports the slice as unreadable in its next request.
 		err := f.keeper.observe(slice, func() (err error) {
-			located[n], err = f.weights.Locate(ctx, slice)
+			located[n], err = f.weights.Locate(locating, slice)
 			return err
 		})
 		if err != nil {

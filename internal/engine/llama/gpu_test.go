@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -18,6 +19,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
+	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
 // onAGPU returns a configuration that uses a real GPU if there is one, and otherwise Vulkan's
@@ -188,6 +190,7 @@ func TestLayersThatAreOnDiskGoToAGPUWhole(t *testing.T) {
 func TestFilesDamagedUnderAModelOnAGPUAreWrittenBack(t *testing.T) {
 	cfg, _, _ := onAGPU(t)
 	c := newLoadedChatter(t, llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 2}.Write(t), 0, cfg)
+	c.node.SetLimits(node.Limits{NoFill: true}) // A fill would be renaming files while they are damaged.
 	req := engine.Request{Prompt: "a", MaxTokens: 2}
 	chat(t, c.engine, req)
 	c.endSwarm()
@@ -357,5 +360,19 @@ func TestAHistoryOnAGPUReadsEachExpertOnceBeyondTheRAM(t *testing.T) {
 	expect(t, paged, req, chat(t, whole, req))
 	if reads, experts := len(slices.Concat(w.asks...)), len(distinct(w.asks)); reads != experts || !paged.OnGPU() {
 		t.Errorf("%d experts were read %d times on %s", experts, reads, paged.Footprint().Device)
+	}
+}
+
+// A layer that is wholly on the disk goes to the GPU before a chat, with experts that the chat does not need.
+func TestDamageToExpertsThatAChatOnAGPUDoesNotNeedCannotFailIt(t *testing.T) {
+	cfg, _, _ := onAGPU(t)
+	for _, damage := range []func(string){rotSilently, func(path string) { os.Remove(path) }} {
+		c := newLoadedChatter(t, llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 1}.Write(t), 0, cfg)
+		req := engine.Request{Prompt: "a", MaxTokens: 1}
+		want := chat(t, c.engine, req)
+		must(c.node.Pull(t.Context(), c.swarm.Model.Name(), true))
+		c.endSwarm()
+		c.damageFiles(damage)
+		expect(t, c.engine, req, want)
 	}
 }

@@ -264,6 +264,9 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 			var supply ipc.Supply
 			supply.Located, releaseSupplied, err = f.supply(ctx, *event.Need)
 			p.send(ipc.Command{ID: cmd.ID, Supply: &supply})
+			if event.Need.Optional {
+				err = nil
+			}
 		case event.ReserveBytes > 0:
 			var supply ipc.Supply
 			releaseSupplied, supply.Reserved = f.reserve(event.ReserveBytes)

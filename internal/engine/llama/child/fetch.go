@@ -61,6 +61,8 @@ type supplies struct {
 	unreadable []int
 	// failures counts, for each slice, the reads in a row that have failed although it was held.
 	failures map[int]int
+	// optional is given to the parent with each ask. See ipc.Need.Optional.
+	optional bool
 }
 
 // fetch implements fetcher. It reads each group of slices before it asks for the next, which may take that one's room on the disk.
@@ -139,7 +141,7 @@ func (p *parent) isLocated(slice int) bool {
 
 // ask has the parent process fetch some slices. The command then holds the first few of them, or none if they cannot be had.
 func (p *parent) ask(wanted []int) {
-	p.send(ipc.Event{Need: &ipc.Need{Slices: wanted, Unreadable: p.unreadable, Used: p.used.unreported()}})
+	p.send(ipc.Event{Need: &ipc.Need{Slices: wanted, Optional: p.optional, Unreadable: p.unreadable, Used: p.used.unreported()}})
 	p.unreadable = nil
 	wait := p.supply
 	if p.sharesPasses {

@@ -157,7 +157,9 @@ type Event struct {
 
 // Need asks the parent to fetch slices and say where they are on disk.
 type Need struct {
-	Slices []int
+	// Optional means that the command can do without the slices, so they are not worth a download.
+	Optional bool
+	Slices   []int
 	// Unreadable lists the slices whose files the child has found missing or damaged since its last Need.
 	Unreadable []int
 	// Used lists the slices that the turn has used for the first time since the last Need, so that
