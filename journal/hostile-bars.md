@@ -83,3 +83,11 @@ In a settled swarm the crowd slowed a chat 4.01 times, the three attacks that do
 ## After the crowd had become kinder again
 
 A run at 64765120 missed the crowd's bar at a launch, because [the seed referred chats to the liars](referred-to-liars.md). That page has the fix and its trials.
+
+## After the usual chat had become faster
+
+A whole run at 159a2a0d had six shared cores, on a machine whose load was 100 to 300. `test/strangers` passed, and every bar at a launch was met. In a settled swarm "claim to be late" gave 3.0 (2.6 s), against the crowd's 8.1.
+**The seven attacks that should be barely felt all missed their bar of 1.5 there,** with 1.7 to 3.6. Two of them did so again in a second run.
+
+Their chats took about 1.4 s, much as in the runs above. It is the usual time that has changed: beside four busy networks a chat now takes about 0.85 s, where the slowest of four took 1.4 to 2.3.
+So a chat seems to be faster in a busy swarm than in an idle one. We did not find why, nor time a swarm with no load at all.
