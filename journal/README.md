@@ -275,6 +275,7 @@ These pages are in `archive/`. They are logs of runs, or describe code that is g
 
 ### Logs of runs, and tables of targets
 
+- [crowds-on-emulated-links](archive/crowds-on-emulated-links.md): The figures for crowds at 56a64e4b, which real packets did not bear out.
 - [flat-routing-in-the-lab](archive/flat-routing-in-the-lab.md): The first changes for flat routing, old against new in the lab.
 - [third-round-runs](archive/third-round-runs.md): Every lab run behind the third round's bars for p99 excess.
 - [second-round-bars](archive/second-round-bars.md): Every target of the second round, beside its figure.
