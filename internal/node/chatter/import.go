@@ -159,15 +159,17 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker,
 
 // openUserFiles opens a model's files, even those of a move that has yet to write their header.
 func openUserFiles(path string) (gguf.Model, error) {
-	files, err := gguf.OpenHeadless(path)
-	if err == nil && isUnfinishedMove(files[0]) {
-		return files, nil
-	}
-	files.Close()
+	files, err := gguf.OpenWhatThereIs(path)
 	if errors.Is(err, ctxtime.ErrStalled) {
 		return nil, err
 	}
-	return gguf.OpenWhatThereIs(path)
+	headless, headlessErr := gguf.OpenHeadless(path)
+	if headlessErr == nil && isUnfinishedMove(headless[0]) {
+		files.Close()
+		return headless, nil
+	}
+	headless.Close()
+	return files, err
 }
 
 // importVersion takes one version of a model from the user's files, and returns how many of its slices they lack, apart
