@@ -60,11 +60,20 @@ func (c *loadedChatter) repeatAlone(req engine.Request) {
 	expect(c.t, restarted, req, want)
 }
 
-// damageFiles applies damage to the file of every slice.
+// damageFiles applies damage to the file of every slice that has arrived. Others may still be arriving in the background, and
+// be renamed at any moment.
 func (c *loadedChatter) damageFiles(damage func(path string)) {
 	c.node.Store().Sync(c.t.Context())
-	for _, file := range must(store.Survey(filepath.Join(c.member.DataDir, node.SlicesDir))) {
-		damage(file.Path)
+	files := must(store.Survey(filepath.Join(c.member.DataDir, node.SlicesDir)))
+	damaged := 0
+	for _, file := range files {
+		if file.Final {
+			damage(file.Path)
+			damaged++
+		}
+	}
+	if damaged == 0 {
+		c.t.Fatalf("none of %d files is finished", len(files))
 	}
 }
 
