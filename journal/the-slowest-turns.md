@@ -48,6 +48,14 @@ The simulator then [learnt to use what an overtaking batch leaves](first-copies.
 So the changes take 6 to 7% off p99, and nothing off the mean. At 12% the first turns of seed 174 ended 2 to 8 s below the second ones, so `BulkLossShare` ships at 8%.
 On 120 drawn swarms (9301 on, `--max-gb 10`) the p99 ratio went from 1.325 to 1.306, and the mean ratio stayed at 1.28. Neither change is clear of zero.
 
+## On kernel links
+
+159a2a0d and 56a64e4b ran `flat-machines` in turn, at scale 1 and with `limit_s: 660`. Two seeds ran side by side, on 16 cores each, and half of the nodes' disks were in memory. No turn of 288 was wrong or failed.
+[The benchmarks](../docs/benchmarks.md#real-packets) have each seed. The ratios of the sums are **0.42 for p99 and 0.58 for the mean,** where the aims are 0.4 and 0.45.
+
+The host was busy during seeds 9833 and 9834, which had lags of 8 ms for the new version and 5 for the old. The other runs had 1 to 3 ms, and the old version's waited somewhat more for a processor.
+The step from [0.57 and 0.63](where-the-time-goes.md#on-kernel-links) is not a paired figure, since those had other seeds. It includes [the interjections](interjections.md). In 159a2a0d a server's governor did not dip early, which 869ae955 undid.
+
 ## What failed
 
 | trial | result |

@@ -104,7 +104,7 @@ On virtual packets, `flat-machines` with seed 8421 gave these p99 and mean exces
 
 ## On kernel links
 
-723093cb, which lacks the ten rules and has the faulty order of first copies, ran in turn with 56a64e4b on 32 cores. These are p99 and mean excesses for `flat-machines` at scale 1.
+[The latest runs](the-slowest-turns.md#on-kernel-links) have 0.42 and 0.58 of 56a64e4b's. Before them 723093cb, which lacks the ten rules and has the faulty order of first copies, ran in turn with 56a64e4b on 32 cores. These are p99 and mean excesses for `flat-machines` at scale 1.
 
 | seed | 8401 | 8411 | 8402 | 8412 | 8403 | 8413 |
 |---|--:|--:|--:|--:|--:|--:|
