@@ -164,9 +164,9 @@ func openUserFiles(path string) (gguf.Model, error) {
 		return nil, err
 	}
 	headless, headlessErr := gguf.OpenHeadless(path)
-	if headlessErr == nil && isUnfinishedMove(headless[0]) {
+	if errors.Is(headlessErr, ctxtime.ErrStalled) || (headlessErr == nil && isUnfinishedMove(headless[0])) {
 		files.Close()
-		return headless, nil
+		return headless, headlessErr
 	}
 	headless.Close()
 	return files, err
