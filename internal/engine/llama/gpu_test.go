@@ -190,7 +190,7 @@ func TestLayersThatAreOnDiskGoToAGPUWhole(t *testing.T) {
 func TestFilesDamagedUnderAModelOnAGPUAreWrittenBack(t *testing.T) {
 	cfg, _, _ := onAGPU(t)
 	c := newLoadedChatter(t, llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 2}.Write(t), 0, cfg)
-	c.node.SetLimits(node.Limits{NoFill: true}) // A fill would be renaming files while they are damaged.
+	c.node.SetLimits(node.Limits{NoFill: true}) // A fill would add files that the chat has not used.
 	req := engine.Request{Prompt: "a", MaxTokens: 2}
 	chat(t, c.engine, req)
 	c.endSwarm()

@@ -87,6 +87,8 @@ func TestOnlyInACrowdDoesAChatAskFarMoreThanItsDownlinkNeeds(t *testing.T) {
 func TestAFastDownlinkExpectsToLoseMoreAtEachStop(t *testing.T) {
 	stopsS := func(downChunksPerS float64) float64 {
 		l := newLone()
+		l.HeaderShare = 0
+		l.BulkLossShare = 0
 		l.governed = LinkRates{DownCapacityBytesPerS: downChunksPerS * loneChunkBytes}
 		l.pass(time.Millisecond)
 		l.Receive(other, &wire.Have{UpBytesPerS: 1000 * loneChunkBytes})
@@ -95,7 +97,7 @@ func TestAFastDownlinkExpectsToLoseMoreAtEachStop(t *testing.T) {
 		l.Prompt(0, 20)
 		l.Want(manifest.Ref{Index: 1}, wire.ClassDemand)
 		l.pass(time.Millisecond)
-		return l.download.stopsLeft(l.models[0]) * l.download.stopCostS()
+		return l.download.turn.unavoidableS
 	}
 	if fast, slow := stopsS(500), stopsS(50); fast < 1.3*slow {
 		t.Errorf("a fast downlink expects to lose %.2f s, and a slow one %.2f s", fast, slow)
