@@ -3,7 +3,7 @@
 **Decision.** The new mechanisms stay. No run had a wrong reply, lost a copy or changed a user's file. One fixed bug had come back, which slowed repairs, and it is fixed again.
 The runs were short, and shared two to eleven cores of a busy machine, so they say little about bounds on time. The long check, of 200,000 turns, has not run. The last commit that was checked is 9ed3b057.
 
-The checker wrote none of the product's code, but did merge [the storms' drivers](storm-drivers.md). The promises are those of [promises.md](../docs/contributing/promises.md).
+The checker wrote none of the product's code, but did merge the storms' drivers. The runs of `storm.py` used that merged driver, which [was a little milder, and has been undone](storm-drivers.md). The promises are those of [promises.md](../docs/contributing/promises.md).
 
 ## The storms
 

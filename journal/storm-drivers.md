@@ -1,6 +1,14 @@
 # How many drivers the storms need
 
-**Decision.** The storms in Python share one driver and one record, and both of their judges read every record. The storm in Go keeps its own. The aim was one driver for all three, and that is **not met**.
+**Decision.** The three storms keep their own drivers. 3e2e793f merged the two in Python, and we undid that, because a second reading found the merged storm milder. The aim of one driver is **not met**.
+
+It had lost no kind of fault, trial or client, but the claim below that the harsher form always stayed was wrong. A second try must mend these:
+
+- Restarts took 0.6 to 1.8 s longer and power cuts 1.2 s, so the bounce of 0.3 s was gone. A restore kept other commands out until `catch-up` had ended.
+- In "trust", clients hung up after 600 to 2,400 bytes and not 4 to 12 lines, so a short reply could end first. Rot and swapped disks dropped the offline replays of earlier turns.
+- There too, a third of restarts ended commands gently, old disks were fresher, and a request had 420 s and not 400.
+
+fa8582fd, which mends a false alarm of `checker.py` about a cancelled staged version, went out with it. The rest of this page describes the merged driver.
 
 ## The problem
 

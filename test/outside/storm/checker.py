@@ -2,14 +2,13 @@
 """checker.py RECORD... [--doctor] [--all]: judges records of storm.py by the promises. Exits 1 if any is broken.
 
 --doctor instead falsifies the first record in many ways, one at a time, and exits 1 unless each is caught. --all prints every breach, and --excuses every excuse.
-It knows the faults and the load of the plan "trust". In a record of another plan it checks only what no fault excuses.
 A breach is named PROMISE: KIND, so that different causes are counted apart."""
 import bisect, collections, copy, json, re, sys
 import lib
 
 INF = float("inf")
 TRACKERS = ("host", "t2")
-HARMLESS = ("udp out", "loss", "move")  # Ways of cutting that leave a path, and so excuse nothing.
+HARMLESS = ("udp", "loss", "move")  # Ways of cutting that leave a path, and so excuse nothing.
 # Whether each kind of fault parts a node from the others. A record with any other kind is refused, since a guess would excuse or blame wrongly.
 PARTS = dict(restart=True, freeze=True, cut=True, pause=True, leave=True, rot=False, engine=False, full=False, hang=False)
 LOOK = 2.5  # How stale a look at a disk can be, in seconds.
@@ -17,22 +16,18 @@ PROOF = 30  # How long an anchor's proof can justify a deletion.
 HEAR = 13  # How long a node that can reach a tracker may take to be in touch again (E5), or to notice that it is not.
 
 
-def key(version, messages, tokens, extra=None):
-    return json.dumps([version, messages, tokens, False] + [extra] * bool(extra))
+def key(version, messages, tokens):
+    return json.dumps([version, messages, tokens])
 
 
-def in_own_terms(record):
-    """Names the record's faults as this judge tells them apart. A lowered cap is no fault here, and so excuses nothing."""
+def references_wanted(record):
+    versions, wanted = [e["version"] for e in record if e["kind"] == "version"], set()
     for e in record:
-        if e["kind"] in ("fault", "mended"):
-            what, way = e["what"], e.get("way")
-            if what == "shrink":
-                continue
-            e = e | (dict(what="cut", way="ban") if what == "ban" else dict(what="hang") if what == "hung" else dict(what="leave") if way == "leave" else dict(hurt=way) if way in ("power", "eio") else {})
-        elif e["kind"] == "turn":
-            times = [e["began"]] + [t for t, _ in e["arrivals"]] + [e["ended"]]
-            e = e | dict(silence=max(b - a for a, b in zip(times, times[1:])), chained="previous_response_id" in e["more"])
-        yield e
+        if e["kind"] == "turn" and (version := lib.parse(e["api"], e["stream"], e)["version"]) in versions:
+            wanted.add(key(version, e["messages"], e["tokens"]))
+        elif e["kind"] == "command" and e["args"][0] == "run" and (e["out"] or e["code"] == 0):
+            wanted |= {key(v, [lib.user(e["args"][2])], int(e["args"][4])) for v in versions if v.startswith(e["args"][1].split("@")[0] + "@")}
+    return wanted
 
 
 def gaps(spans, a, b):
@@ -47,11 +42,10 @@ def gaps(spans, a, b):
 
 class Judge:
     def __init__(self, record):
-        record, self.of = list(in_own_terms(record)), collections.defaultdict(list)
+        self.of = collections.defaultdict(list)
         for e in record:
             self.of[e["kind"]].append(e)
         self.checks, self.breaches, self.notes = collections.Counter(), collections.defaultdict(list), collections.Counter()
-        self.own = self.of["plan"][0]["plan"] == "trust"
         self.zero, self.ending = self.of["begin"][0]["t"], self.of["ending"][0]["t"]
         self.versions = {e["version"]: e for e in self.of["version"]}
         self.size = {s[0]: s[1] for e in self.of["version"] for s in e["slices"]}
@@ -64,7 +58,7 @@ class Judge:
             for t, h in e["logits"]:
                 self.logits[e["node"], h].append(t)
         self.faults = collections.defaultdict(list)
-        for e in record if self.own else ():
+        for e in record:
             if e["kind"] == "fault":
                 self.faults[e["node"]].append(dict(e, end=INF, parts=PARTS[e["what"]] and e.get("way") not in HARMLESS))
             elif e["kind"] == "shut out":
@@ -234,11 +228,11 @@ class Judge:
     # Replies
 
     def matches(self, e, version, messages, tokens, text, whole):
-        want = self.reference.get(key(version, messages, tokens, e.get("extra")))
+        want = self.reference.get(key(version, messages, tokens))
         return want and (want["text"] == text if whole else want["text"].startswith(text))
 
     def has_logits(self, e, version, messages, tokens):
-        want = self.reference[key(version, messages, tokens, e.get("extra"))]["logits"]
+        want = self.reference[key(version, messages, tokens)]["logits"]
         return not want or want in e.get("logits", ()) or any(e["began"] - 0.1 <= t <= e["t"] + 1 for t in self.logits[e["node"], want])
 
     def judge_turns(self):
@@ -276,7 +270,7 @@ class Judge:
             if seen["error"]:
                 right = {404} if "unknown model" in seen["error"] else {400, 404} if e["chained"] and "last 64 responses" in seen["error"] else {503}
                 self.check("F3", seen["form"] and e["status"] in right | {200}, "status or form", e, f"{e['status']} {e['body'][-200:]}")
-            if e["broke"] != "left" or seen["error"]:
+            if e["broke"] != "abandoned" or seen["error"]:
                 restarted = before and self.hit(e["node"], before["began"], e["t"], "restart", "leave")
                 if e["chained"]:
                     forgot = e["status"] in (400, 404) and "unknown model" not in (seen["error"] or "")
@@ -494,7 +488,7 @@ class Judge:
         if not e.get("trial"):
             return self.judge_outcome(e, model, ok, e["said"])
         node = e["node"]
-        if e["trial"] == "moved":
+        if e.get("moved"):
             return self.check("C26", ok or self.hit(node, e["began"] - 1, e["t"], "restart"), "a moved model does not run offline", e, e["said"][-300:])
         if e["began"] > self.ending:
             pulled = [c for c in self.commands[node, "pull"] + self.commands[node, "export"] if c["began"] > self.ending and c["code"] == 0 and c["args"][1] == name]
@@ -741,7 +735,7 @@ class Judge:
                 words[e["args"][1]] = e["args"][3]
             self.check("G1 G5 G12", e["listed"] == want and (not before or e["catalog"] > before["catalog"] or e["args"] == ["ban"]), "the catalogue is not as commanded", e, e["listed"])
             if before and e["by"] == before["by"] and "discards" in e:
-                retires = {*before["listed"].values(), *before["staged"].values()} - {*e["listed"].values(), *e["staged"].values()}
+                retires = set(before["listed"].values()) - set(e["listed"].values())
                 lasts = what == "discard" or before["discards"] and not retires and "--stolen" not in e["args"]
                 self.check("D18 discard", e["discards"] == lasts, "a discard ended early" if lasts else "a discard outlasted a retirement", e, e["args"])
             if what == "publish" and name in words:
@@ -797,7 +791,7 @@ class Judge:
             settings = self.nodes[e["node"]]["settings"]
             allowed = 0 if settings.get("private") else int(settings.get("saved-contexts", "0MB")[:-2]) * 10**6
             self.check("H18", sum(e["sizes"]) <= allowed, "saved more than it may", e, e["sizes"])
-        long, resumed = [e for e in self.of["turn"] if e["story"] is not None], 0
+        long, resumed = [e for e in self.of["turn"] if "story" in e], 0
         for e in (e for e in long if e["seen"]["done"]):
             started = max(s["t"] for s in self.of["starting"] if s["node"] == e["node"] and s["t"] <= e["t"])
             first = not any(x is not e and (x["node"], x["story"]) == (e["node"], e["story"]) and x["t"] > started and x["began"] < e["t"] for x in long)
@@ -811,35 +805,7 @@ class Judge:
         beside = lambda e, x: x is not e and (x["node"], x["seen"]["version"]) == (e["node"], e["seen"]["version"]) and x["began"] < e["began"] and e["t"] < x["t"]
         self.notes["turns on llama.cpp that passed another of the same model"] = sum(any(beside(e, x) for x in done) for e in done)
 
-    def judge_another_plan(self):
-        """No fault excuses a wrong reply, a wrong file or a crash."""
-        for e in self.of["turn"]:
-            seen = e["seen"]
-            version = seen["version"]
-            self.check("F4", not seen["after_error"] and not seen["garbled"] and not (seen["error"] and seen["done"]), "events after an error", e, e["body"][-200:])
-            if e["api"] == "completions" or not (seen["text"] or seen["done"]) or any(x["node"] == e["node"] for x in self.of["old program"]):
-                continue
-            if self.check("B11", version in self.versions and all(l == seen["labels"][0] and "confirmed" in l for l in seen["labels"]), "no version, or several", e, seen["labels"][:1]):
-                self.check("A2 B1", self.matches(e, version, e["messages"], e["tokens"], seen["text"], seen["done"]), "wrong text", e, f"{version} {e['messages']} {seen['text']!r}")
-                self.check("B9", e["model"].replace("~", "@") in (version, version.split("@")[0]), "another version", e, version)
-        for e in self.of["command"]:
-            what, *args = e["args"]
-            if what == "run" and (e["out"] or e["code"] == 0):
-                fits = [v for v in self.versions if v.startswith(args[0] + "@" * ("@" not in args[0])) and self.matches(e, v, [lib.user(args[1])], int(args[3]), e["out"], e["code"] == 0)]
-                self.check("A2 B1 F7", fits, "wrong text", e, f"{e['args']} {e['out']!r}")
-            elif what == "export" and e["code"] == 0 and "sha" in e:
-                self.check("C18", any(v["sha"] == e["sha"] for name, v in self.versions.items() if name.startswith(args[0] + "@" * ("@" not in args[0]))), "wrong file", e, e["args"])
-        for e in self.of["disk"]:
-            rotted = {h for f in self.of["fault"] if (f["node"], f["what"]) == (e["node"], "rot") and f["t"] <= e["t"] for h in f["slices"]}
-            for h in e["came"]:
-                self.check("A1 B4 C12", (h not in e["wrong"] or h in rotted) and h in self.size, "a wrong slice on disk", e, h)
-        for e in self.of["exit"] + self.of["log"]:
-            self.check("E1 C5 processes", e["kind"] == "log" and not e["panics"], "exited by itself", e, e.get("panics") or e.get("said", "")[-400:])
-
     def run(self):
-        if not self.own:
-            self.judge_another_plan()
-            return self
         for part in (self.judge_turns, self.judge_commands, self.judge_disks, self.judge_status, self.judge_repair, self.judge_processes, self.judge_operator, self.judge_shutting_out,
                      self.judge_staging, self.judge_mirrors, self.judge_lan, self.judge_contexts, self.count_parallel_chats):
             part()
@@ -960,7 +926,7 @@ def doctor(record):
         ("E1 turns", "no holder, with the seed in reach", lambda r: (fail(e := turn(r), 503, "no reachable holder of slice 1 (dense weights)"), e.update(began=e["t"] - 60))),
         ("A3", "a cut connection", lambda r: turn(r).update(status=None, body="", broke="ConnectionResetError")),
         ("F3", "a 500", lambda r: fail(turn(r), 500, "something")),
-        ("F5", "long silence", lambda r: (turn(r).update(began=turn(r)["began"] - 200), [e.update(stolen=0) for e in r if e["kind"] == "machine"])),
+        ("F5", "long silence", lambda r: (turn(r).update(silence=200), [e.update(stolen=0) for e in r if e["kind"] == "machine"])),
         ("C18", "another file exported", lambda r: ran(r, "export", lambda e: "--move" not in e["args"]).update(sha="0")),
         ("A4 C2", "no chat alone", lambda r: ran(r, "run", lambda e: e["began"] > clean.ending and e["node"] == "r1").update(code=1, out="")),
         ("A1 B4 C12", "a wrong slice", lambda r: (e := find(r, "disk", lambda e: e["came"])).update(wrong=e["came"][:1])),
@@ -995,12 +961,7 @@ def doctor(record):
         forgeries += [("H18", "a private chatter saves a context", lambda r: find(r, "contexts", lambda e: e["node"] == "c5").update(sizes=[1]))]
     if clean.checks["C26"]:
         forgeries += [("C26", "another file after a move", lambda r: ran(r, "export", lambda e: "--move" in e["args"]).update(sha="0")),
-                      ("C26", "no chat after a move", lambda r: ran(r, "run", lambda e: e.get("trial") == "moved").update(code=1, out=""))]
-    if not clean.own:
-        forgeries = [
-            ("A2 B1", "one letter more in a reply", lambda r: (e := find(r, "turn", lambda e: (e["api"], e["stream"], e["status"], e["model"], e["broke"]) == ("openai", False, 200, "wide", None))).update(body=e["body"].replace('"content":"', '"content":"x'))),
-            ("A1 B4 C12", "a wrong slice", lambda r: (e := find(r, "disk", lambda e: e["came"])).update(wrong=e["came"][:1])),
-        ] + [f for f in forgeries if f[1] in ("run prints a newline more", "another file exported", "an exit")]
+                      ("C26", "no chat after a move", lambda r: ran(r, "run", lambda e: e.get("moved")).update(code=1, out=""))]
     count = lambda judge, promise: sum(len(found) for (p, kind), found in judge.breaches.items() if promise in (p, f"{p}: {kind}"))
     missed = 0
     for promise, what, forge in forgeries:
