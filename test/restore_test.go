@@ -120,7 +120,9 @@ func TestHostIsEnoughAfterARollbackAndSignsForNoRevokedPublisher(t *testing.T) {
 	eventually(t, "the folder has the revocation", func() bool { return s.catalog().Stamp() == last })
 	alice.begin("withdraw", model).fail()
 	s.volunteer().beginChat().wantReply(s.want)
+	s.operator.begin("ban", "198.51.100.0/24").fail("behind the swarm", "catch-up")
 	wantWords(t, s.operator.run("catch-up"), "- leave for invite")
+	s.operator.run("ban", "198.51.100.0/24")
 }
 
 func TestARestartedServerSignsForAPublisherOnceTwoDonorsBearItOut(t *testing.T) {
@@ -140,23 +142,36 @@ func TestARestartedServerSignsForAPublisherOnceTwoDonorsBearItOut(t *testing.T) 
 
 func TestATheftWhileTheServerIsOffRaisesTheAlarmAndIsUndone(t *testing.T) {
 	t.Parallel()
-	s := newReadySwarm(t)
-	thief := newMachine(t)
-	check(t, os.CopyFS(filepath.Join(thief.data, "operator"), os.DirFS(filepath.Join(s.operator.data, "operator"))))
-	s.seed.kill()
-	thief.run("withdraw", model)
-	s.tracker.kill()
+	for name, wasMoved := range map[string]bool{"in its first folder": false, "after a move": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newReadySwarm(t)
+			if wasMoved {
+				s.snapshot()
+				s.seed.kill()
+				s.tracker.kill()
+				host := s.operator.daemon("host", "--new-swarm")
+				eventually(t, "the copy has heard from the swarm", func() bool { return !publish.JustRestored(folderOf(t, s.operator)) })
+				host.kill()
+				s.startTracker()
+			}
+			thief := newMachine(t)
+			check(t, os.CopyFS(filepath.Join(thief.data, "operator"), os.DirFS(filepath.Join(s.operator.data, "operator"))))
+			s.seed.kill()
+			thief.run("withdraw", model)
+			s.tracker.kill()
 
-	s.seed = s.operator.daemon("host")
-	eventually(t, "the folder has the change", func() bool { return len(s.catalog().Models) == 0 })
-	s.awaitSeedHealth("was behind the swarm")
-	ban := s.operator.begin("ban", "198.51.100.0/24")
-	ban.succeed()
-	wantWords(t, ban.stderr.String(), "rotate-key --stolen")
-	s.awaitSeedHealth("rotate-key --stolen")
-	s.operator.run("rotate-key", "--stolen")
-	if c := s.catalog(); len(c.Models) != 1 || len(c.BannedNetworks) != 1 || publish.CheckExplained(folderOf(t, s.operator)) != nil {
-		t.Errorf("after the answer to the theft, the folder lists %v and bans %v, or still raises the alarm", c.Models, c.BannedNetworks)
+			s.seed = s.operator.daemon("host")
+			eventually(t, "the folder has the change", func() bool { return len(s.catalog().Models) == 0 })
+			s.awaitSeedHealth("behind the swarm")
+			s.operator.begin("ban", "198.51.100.0/24").fail("behind the swarm", "catch-up", "rotate-key --stolen")
+			s.awaitSeedHealth("rotate-key --stolen")
+			s.operator.run("rotate-key", "--stolen")
+			s.operator.run("ban", "203.0.113.0/24")
+			if c := s.catalog(); len(c.Models) != 1 || len(c.BannedNetworks) != 1 || folderOf(t, s.operator).CheckCurrent() != nil {
+				t.Errorf("after the answer to the theft, the folder lists %v and bans %v, or still raises the alarm", c.Models, c.BannedNetworks)
+			}
+		})
 	}
 }
 

@@ -177,7 +177,7 @@ const movedToFile = "moved-to"
 // CheckOperator returns an error if the catalogue in the operator's folder cannot be read, or lacks changes that the
 // swarm's has, or has taken some that may be a thief's.
 func (s *Seed) CheckOperator() error {
-	return cmp.Or(s.operator.CheckAgainst(append(s.metadata.Rivals(), s.metadata.Envelope())...), publish.CheckExplained(s.operator))
+	return s.operator.CheckAgainst(append(s.metadata.Rivals(), s.metadata.Envelope())...)
 }
 
 // LacksRecords reports whether the seed cannot serve a listed model, because what the operator's folder records about

@@ -21,6 +21,9 @@ import (
 type startup struct {
 	folder *publish.Folder
 	log    *slog.Logger
+	// justRestored means that this is the first start to hear from the swarm since the folder was copied. Only that explains
+	// the changes that it takes, and only until it has been borne out.
+	justRestored bool
 
 	mu       sync.Mutex
 	borneOut bool
@@ -52,7 +55,11 @@ func (s *startup) hearWitnesses(ctx context.Context, seed *node.Seed) bool {
 	s.mu.Lock()
 	borneOut := s.borneOut
 	s.mu.Unlock()
-	if borneOut || !seed.TrackerClient().Fresh() {
+	isFresh := seed.TrackerClient().Fresh()
+	if isFresh && publish.JustRestored(s.folder) {
+		_ = publish.NoteHeard(s.folder) // A folder that cannot be written takes no changes either.
+	}
+	if borneOut || !isFresh {
 		return borneOut
 	}
 	// A donor that has just connected needs a moment to pass its catalogue on.
@@ -125,11 +132,11 @@ func (s *startup) take(folder *publish.Folder, seed wire.PeerID) {
 		return
 	}
 	// The seed reports a folder that stays behind, and how to mend that.
-	if done, err := publish.FollowSwarm(folder, seed); err == nil && done.WasBehind {
+	if done, err := publish.FollowSwarm(folder, seed, s.justRestored && !s.borneOut); err == nil && done.WasBehind {
 		c, _ := folder.Catalog() // It has just been saved.
 		s.nonce = c.Nonce
 		changes := strings.Join(done.Folder, "; ")
-		if alarm := publish.CheckExplained(folder); alarm != nil {
+		if alarm := folder.CheckCurrent(); errors.Is(alarm, publish.ErrUnexplained) {
 			s.log.Error(alarm.Error(), "changes", changes)
 			return
 		}

@@ -133,7 +133,7 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	cfg.Listen = withSeedPort(cfg.Listen, addr)
 	// A seed by itself may run from a copy of a folder that is still in use, and its operator should hear that the copy is stale.
 	isHost := cfg.BesideTracker != wire.PeerID{}
-	starting := &startup{folder: folder, log: cfg.Log, borneOut: cfg.NewSwarm, nonce: c.Nonce}
+	starting := &startup{folder: folder, log: cfg.Log, justRestored: publish.JustRestored(folder), borneOut: cfg.NewSwarm, nonce: c.Nonce}
 	enlist := func() error {
 		if !slices.Contains(c.Seeds, id) || addr != c.SeedAddrs[id] {
 			replaced := formerly

@@ -80,7 +80,10 @@ func problemOf(member node.Member) string {
 		}
 	case *node.Seed:
 		// The swarm's catalogue may not list the tracker of a folder that is behind, and that is then why none answers.
-		if errors.Is(n.CheckOperator(), publish.ErrBehind) {
+		switch err := n.CheckOperator(); {
+		case errors.Is(err, publish.ErrUnexplained):
+			return err.Error()
+		case errors.Is(err, publish.ErrBehind):
 			return publish.ErrBehind.Error()
 		}
 		return cmp.Or(problemOfPeer(n.Peer), problemOfSeed(n))
@@ -116,8 +119,6 @@ func problemOfDonor(n *node.Donor) string {
 // names them.
 func problemOfSeed(n *node.Seed) string {
 	switch err := n.CheckOperator(); {
-	case errors.Is(err, publish.ErrUnexplained):
-		return err.Error()
 	case err != nil && !errors.Is(err, publish.ErrBehind):
 		return "the operator's catalogue cannot be read"
 	case n.LacksRecords():

@@ -74,7 +74,7 @@ func (f *Folder) CheckCurrent() error {
 	if err != nil {
 		return err
 	}
-	return checkAgainst(ours, copies)
+	return cmp.Or(f.permit(ours), checkAgainst(ours, copies))
 }
 
 // CheckAgainst returns ErrBehind if some node's copy of the catalogue has changes that the folder's

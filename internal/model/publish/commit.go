@@ -37,8 +37,9 @@ type draft struct {
 	confirmed bool
 	// precautions are those that CatchUp must keep.
 	precautions precautions
-	// unconfirmed and released are as in provenance.
+	// unconfirmed, heard and released are as in provenance.
 	unconfirmed bool
+	heard       bool
 	released    []manifest.Hash
 	milestones  milestones
 	// everConfirmed is what the function of that name returns for the parent. Only CatchUp sets it.
@@ -136,7 +137,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		own := f.notes.own()
 		d := &draft{
 			folder: f, parent: parent, parentEnvelope: envelope,
-			restored: f.notes.restoredWith(parent), precautions: own.Precautions, unconfirmed: own.Unconfirmed, released: own.Released,
+			restored: f.notes.restoredWith(parent), precautions: own.Precautions, unconfirmed: own.Unconfirmed, heard: own.Heard, released: own.Released,
 			milestones: f.notes.milestonesUpTo(parent),
 		}
 		// The draft is decoded again, so that it shares no list with its parent.

@@ -24,7 +24,7 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 		envelope = d.parentEnvelope
 		newest := newestOf(copies, d.Root)
 		theirs := newest.Catalog
-		if !d.parent.DescendsFrom(theirs.Stamp()) || theirs.LacksTheftOf(d.Charter) {
+		if !d.parent.DescendsFrom(theirs.Stamp()) || theirs.LacksTheftOf(d.Charter) || f.permit(d.parent) != nil {
 			return errUnchanged
 		}
 		unannounced := f.neverAnnounced(d.parent, latestAgreed(copies, d.parent) == theirs.Version)

@@ -27,6 +27,8 @@ type provenance struct {
 	Precautions precautions `json:"precautions,omitzero"`
 	// Unconfirmed means that no change since the restore was made with a tracker's word that the folder is current.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Heard means that a server has run from the folder since the restore, and has heard from the swarm.
+	Heard bool `json:"heard,omitempty"`
 	// Released lists the current versions that this very folder has released, and that so did not come with a backup.
 	Released []manifest.Hash `json:"released,omitempty"`
 	milestones
@@ -62,6 +64,22 @@ func (n provenanceNotes) saved() (p provenance, readable bool) {
 // that it is current.
 func (f *Folder) MayBeOld() bool { return f.notes.own().Unconfirmed }
 
+// JustRestored reports whether the folder may be old, and has yet to hear from the swarm. See NoteHeard.
+func JustRestored(f *Folder) bool {
+	own := f.notes.own()
+	return own.Unconfirmed && !own.Heard
+}
+
+// NoteHeard records that a folder which was just restored has heard from the swarm. A moved server may make no change for months,
+// and its move must not explain a thief's changes for that long.
+func NoteHeard(f *Folder) error {
+	return f.commit(catalog.CheckRewritable, func(d *draft) error {
+		d.heard = true
+		f.notes.noteSaved(d.provenance())
+		return errUnchanged
+	})
+}
+
 // own returns what the folder itself has noted, and not what came with a backup.
 func (n provenanceNotes) own() provenance {
 	p, readable := n.saved()
@@ -93,7 +111,7 @@ var restoredTwice = catalog.Stamp{Digest: 1}
 // provenance returns what the folder is to note once the draft has been saved.
 func (d *draft) provenance() provenance {
 	released := slices.DeleteFunc(slices.Clone(d.released), func(h manifest.Hash) bool { return !d.IsReleased(h.ModelID()) })
-	return provenance{Restored: d.restored, Precautions: d.precautions, Unconfirmed: d.unconfirmed, Released: released, milestones: d.milestones}
+	return provenance{Restored: d.restored, Precautions: d.precautions, Unconfirmed: d.unconfirmed, Heard: d.heard, Released: released, milestones: d.milestones}
 }
 
 // noteSaved records that the folder itself has just saved its catalogue.

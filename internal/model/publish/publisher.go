@@ -72,7 +72,7 @@ func Submit(f *Folder, ticket catalog.Key, s Submission) error {
 		if !c.MayPublish(ticket, name) {
 			return fmt.Errorf("this invite may not publish %.80q; the operator has allowed it %q", name, c.Publishers[ticket])
 		}
-		return nil
+		return f.permit(c)
 	}
 	switch s.Action {
 	case Stage:

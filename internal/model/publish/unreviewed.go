@@ -14,7 +14,8 @@ import (
 
 // A restored folder takes the swarm's catalogue by itself, which signs nothing, and changes nothing for the swarm. But a thief of the
 // signing key may have made that catalogue. So until the operator has looked at the changes, the folder keeps what it had before them,
-// and the answer to a theft undoes them, as it would have if they had never been taken.
+// and the answer to a theft undoes them, as it would have if they had never been taken. Unless a restore explains them, the folder
+// also counts as behind for that long, and signs nothing else.
 
 // These files, in the history, hold the folder's catalogue from before the unreviewed changes, and from after them.
 const (
@@ -22,7 +23,7 @@ const (
 	afterFile  = "unreviewed-after"
 )
 
-// alarmFile, in the history, is empty. It says that the folder showed no sign of a restore when it took those changes.
+// alarmFile, in the history, is empty. It says that no restore explains those changes.
 const alarmFile = "unreviewed-alarm"
 
 // reviewTime is how long the answer to a theft undoes unreviewed changes without asking. After that, the operator may well be
@@ -33,14 +34,15 @@ const reviewTime = 7 * 24 * time.Hour
 var ErrUnreviewed = errors.New("this folder has taken changes from the swarm that you have not looked at; `kestrel catch-up --dry-run` shows them. " +
 	"If they are yours, `kestrel catch-up` accepts them. If not, dismiss them with `kestrel catch-up --keep mine`, and run `kestrel rotate-key --stolen`")
 
-// ErrUnexplained is like ErrUnreviewed, for a folder that did not look restored. That is how a theft shows while the server is off.
-var ErrUnexplained = errors.New("the operator's folder was behind the swarm at this start, and has taken its changes; `kestrel catch-up --dry-run` shows them. " +
-	"If they are yours, as after a rollback of the disk, `kestrel catch-up` accepts them. If not, run `kestrel rotate-key --stolen`")
+// ErrUnexplained is the ErrBehind of a folder that has taken changes which no restore explains. That is how a theft shows while the
+// server is off, and a rollback of its disk too.
+var ErrUnexplained = fmt.Errorf("%w. The server follows them, but signs nothing until you have decided; `kestrel catch-up --dry-run` shows them. "+
+	"If they are yours, as after a rollback of the disk, accept them with `kestrel catch-up`. If not, run `kestrel rotate-key --stolen`", ErrBehind)
 
-// CheckExplained returns ErrUnexplained until the operator has accepted or undone such changes.
-func CheckExplained(f *Folder) error {
-	_, err := os.Stat(f.History.file(alarmFile))
-	if _, _, pending := f.History.unreviewed(); err == nil && pending {
+// checkExplained returns ErrUnexplained until the operator has accepted or undone such changes.
+func (h History) checkExplained() error {
+	_, err := os.Stat(h.file(alarmFile))
+	if _, _, pending := h.unreviewed(); err == nil && pending {
 		return ErrUnexplained
 	}
 	return nil
@@ -48,8 +50,8 @@ func CheckExplained(f *Folder) error {
 
 // FollowSwarm has a folder that may have been restored take the swarm's catalogue. It does nothing where CatchUp
 // would have to sign, or to ask. Nor does it take news of a theft, or that this machine's seed has been removed or moved, since
-// another server may then be the true one.
-func FollowSwarm(f *Folder, seed wire.PeerID) (CaughtUp, error) {
+// another server may then be the true one. With justRestored, a folder that looks copied is expected to lack changes.
+func FollowSwarm(f *Folder, seed wire.PeerID, justRestored bool) (CaughtUp, error) {
 	return catchUp(f, Unchosen, false, func(d *draft, envelope []byte) error {
 		removesSeed := !d.IsOperator(seed) && (d.parent.IsOperator(seed) || slices.Contains(d.BannedPeers, seed))
 		movesSeed := d.parent.IsOperator(seed) && d.SeedAddrs[seed] != d.parent.SeedAddrs[seed]
@@ -61,7 +63,7 @@ func FollowSwarm(f *Folder, seed wire.PeerID) (CaughtUp, error) {
 			return ErrBehind
 		}
 		err := durable.Mkdir(f.path(historyDir), 0o755)
-		if !f.MayBeOld() {
+		if !justRestored || !d.unconfirmed {
 			err = errors.Join(err, durable.WriteFile(f.History.file(alarmFile), nil, 0o644))
 		}
 		if !pending {
@@ -94,7 +96,9 @@ func review(f *Folder, done *CaughtUp, keep Side, dryRun bool) error {
 	}
 	done.WasBehind = true
 	if keep == Mine {
-		return f.WithWarnings(func(error) {}).update(func(d *draft) error {
+		dismissing := f.WithWarnings(func(error) {})
+		dismissing.permit = func(catalog.Catalog) error { return nil }
+		return dismissing.update(func(d *draft) error {
 			d.undoUnreviewed()
 			// As in a join, a revocation stands, and so does the removal of a seed.
 			d.revoke(d.parent.Revoked...)
@@ -114,7 +118,12 @@ func review(f *Folder, done *CaughtUp, keep Side, dryRun bool) error {
 	if dryRun {
 		return nil
 	}
-	return f.History.markReviewed()
+	return f.locked(func() error {
+		if _, now, _ := f.History.unreviewed(); now.Stamp() != after.Stamp() {
+			return errors.New("the swarm has changed again just now; run this command again")
+		}
+		return f.History.markReviewed()
+	})
 }
 
 // undoUnreviewed takes the unreviewed changes out of the draft, apart from the root key's. What has been changed again since stays.

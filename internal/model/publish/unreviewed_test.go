@@ -21,9 +21,9 @@ func followedFolder(t *testing.T) (f *Folder, before, after catalog.Catalog) {
 	before = must(f.Catalog())
 	publishTiny(t, swarm, "m", 2)
 	check(t, swarm.Lift(nil, networks("10.0.0.0/8")))
-	must(FollowSwarm(hearing(f, swarm), before.Seeds[0]))
+	must(FollowSwarm(hearing(f, swarm), before.Seeds[0], true))
 	check(t, swarm.Ban(nil, networks("11.0.0.0/8")), swarm.ListSeed(wire.PeerID{8}, wire.PeerID{}, "other.example:1"), swarm.DiscardRetired())
-	must(FollowSwarm(hearing(f, swarm), before.Seeds[0]))
+	must(FollowSwarm(hearing(f, swarm), before.Seeds[0], true))
 	if after = must(f.Catalog()); after.Stamp() != must(swarm.Catalog()).Stamp() {
 		t.Fatal("the restored folder has not taken the swarm's catalogue")
 	}
@@ -78,7 +78,7 @@ func TestTheOperatorsOwnChangeNeverCountsAsUnreviewed(t *testing.T) {
 	check(t, swarm.Ban(nil, networks("12.0.0.0/8")))
 	f := backUp(t, swarm)
 	check(t, swarm.Ban(nil, networks("13.0.0.0/8")))
-	_, _ = FollowSwarm(hearing(f, swarm), before.Seeds[0])
+	_, _ = FollowSwarm(hearing(f, swarm), before.Seeds[0], true)
 	check(t, f.RotateStolenKey())
 	if bans := must(f.Catalog()).BannedNetworks; !slices.Contains(bans, networks("12.0.0.0/8")[0]) {
 		t.Errorf("the bans are %v", bans)
@@ -100,9 +100,53 @@ func TestAFolderTakesNothingByItselfWhereThereIsAQuestion(t *testing.T) {
 		seed := must(f.Catalog()).Seeds[0]
 		check(t, change(swarm, f, seed))
 		was := must(f.Catalog()).Stamp()
-		_, _ = FollowSwarm(hearing(f, swarm), seed)
+		_, _ = FollowSwarm(hearing(f, swarm), seed, true)
 		if must(f.Catalog()).Stamp() != was || !errors.Is(hearing(f, swarm).CheckCurrent(), ErrBehind) {
 			t.Errorf("%s: the folder has changed, or no longer counts as behind", name)
+		}
+	}
+}
+
+func TestChangesThatNoRestoreExplainsStopEverySignerUntilTheOperatorDecides(t *testing.T) {
+	thiefs, own := networks("10.0.0.0/8"), networks("12.0.0.0/8")
+	for name, c := range map[string]struct {
+		decide  func(*Folder) error
+		accepts bool
+	}{
+		"theft":    {(*Folder).RotateStolenKey, false},
+		"mine":     {func(f *Folder) error { _, err := f.CatchUp(Mine, false); return err }, false},
+		"accepted": {func(f *Folder) error { _, err := f.CatchUp(Unchosen, false); return err }, true},
+	} {
+		for _, movedLongAgo := range []bool{false, true} {
+			f := newPublicFolder(t)
+			publishTiny(t, f, "m", 1)
+			if movedLongAgo {
+				f = backUp(t, f)
+				check(t, NoteHeard(f))
+			}
+			thief := backUp(t, f)
+			check(t, thief.Ban(nil, thiefs))
+			accomplice := must(AllowPublisher(thief, "mallory", []string{"m"})).Ticket.Key()
+			seed := must(f.Catalog()).Seeds[0]
+			must(FollowSwarm(hearing(f, thief), seed, JustRestored(f)))
+			must(f.CatchUp(Unchosen, true))
+
+			for i, err := range []error{
+				f.CheckCurrent(), f.Ban(nil, own), f.Withdraw("m"), f.RotateKey(), f.DiscardRetired(), f.ListSeed(wire.PeerID{8}, seed, ""),
+				Submit(f, accomplice, Submission{Action: Withdraw, Entry: catalog.Model{Name: "m"}}),
+				backUp(t, f).Ban(nil, own),
+			} {
+				if !errors.Is(err, ErrBehind) {
+					t.Errorf("%s, moved %v: change %d gives %v", name, movedLongAgo, i, err)
+				}
+			}
+			if must(f.Catalog()).Stamp() != must(thief.Catalog()).Stamp() || f.MayBeOld() != movedLongAgo {
+				t.Errorf("%s, moved %v: the folder lacks the swarm's catalogue, or has forgotten its move", name, movedLongAgo)
+			}
+			check(t, c.decide(f), f.Ban(nil, own))
+			if bans := must(f.Catalog()).BannedNetworks; slices.Contains(bans, thiefs[0]) != c.accepts || !JustRestored(backUp(t, f)) {
+				t.Errorf("%s, moved %v: the bans are %v, or the next restore would not count as one", name, movedLongAgo, bans)
+			}
 		}
 	}
 }
