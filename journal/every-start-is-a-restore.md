@@ -2,6 +2,7 @@
 
 **Decision, which stands.** Every start of a server counts as a restore, until two donors have borne its folder out, or the operator has said there who may do what. Until then it signs for no publisher, and `host` takes any newer catalogue. A takeover asks every donor that it knows, and stops if nobody answers.
 What is signed all the same in a stale folder is suspended as soon as the swarm is heard, and taken back by the join.
+A folder that has taken changes which no restore explains follows them, but signs nothing until the operator has accepted or undone them.
 
 ## The problem
 
@@ -38,12 +39,25 @@ A folder that does look copied keeps the fourth rule, since it has the evidence.
 
 Joining such a fork without the operator was not built. It would sign on the swarm's word, and the suspension already prevents the wrong answer.
 
+## A theft while the server is off
+
+It leaves the same bytes as a rollback: the swarm has changes under the operator's key that the folder lacks. So the server must do one thing that is right for both. What helps is that *following* a change and *building on* it are separate acts. The swarm enforces a thief's change whatever the server does, so following costs nothing. Only a signature makes it harder to undo, and hides it from the operator.
+
+| a folder that finds itself behind at a start | after a rollback | after a theft |
+|---|---|---|
+| takes nothing, and refuses to sign (56a64e4b) | The folder is stale until `catch-up`. | The operator is stopped, and told. |
+| takes the changes, and warns (7549b3a9) | right | A script goes on signing on top of the thief's changes. So does the seed, for a publisher whom the thief has appointed. |
+| **takes them, and refuses to sign** | Chats and repair go on. The next change needs one `catch-up`, which asks nothing. | The operator is stopped, and told. |
+
+A restore from a backup is different, since the copied files show it, and the operator who made them expects changes. There commands only warn, so that `host` is enough. A thief's change from between the backup and that start then passes for the operator's own, until they look or run `rotate-key --stolen`. Refusing there too would be simpler by 40 lines, but would bring back a step after every restore.
+
 ## The long walk
 
 `go test ./test -run UndoesAChange -walk.rounds 12 -walk.seed 31` passed at cae19238, on two busy cores: 144 steps of the guide in 747 s, and 204 with haste and killed commands in 1,335 s. It runs the tracker and the seed apart, so it tries `catch-up` and the joins, and not what `host` takes by itself.
 
 ## Wrong guesses
 
-- **That `host` could simply take a newer catalogue at each start.** A theft while the server is off then looked like a rollback, and raised no alarm. Now `/healthz` reports such changes until the operator has accepted them, unless the folder looked copied. Commands warn where they used to refuse, and `rotate-key --stolen` undoes the changes.
+- **That `host` could simply take a newer catalogue at each start.** A theft while the server is off then looked like a rollback, and raised no alarm. An alarm alone did not do either, since it stops no script.
+- **That a folder which looks copied was just restored.** It looks so until its next confirmed change, which after a move or a `chown` may be months away, and a theft in that time raised no alarm. So the copy now explains changes only at the first start that hears from the swarm, and only until two donors have borne it out.
 - **That any change of the folder shows the operator's hand.** The seed signs its own address and interim catalogues, and a publisher's donor can bring a catalogue that is newer than the snapshot but older than the revocation. So only a new nonce counts, and one that came from the swarm does not.
 - **That this rule would make the detection of restores needless.** See [what each mechanism is for](what-the-forks-code-buys.md).
