@@ -40,5 +40,6 @@ It was found through a script whose set-up had timed out, `donors-of-one-network
 A mirror of every model now fetches nothing by itself until it has a voucher, or for a minute. All of 12 then counted in time.
 A mirror of only some models does not wait. It can still be tried with another model's slice, or, if it has kept all of its room, with one of its own, which it must first have.
 
-**What is left.** A donor that lacks just one slice can end up in the same state. Progress on probation belongs to the session, so if that moves from TCP to UDP during the trial, the donor starts again with every slice.
-The set-up of `proofs-jam-the-seeds-disk` still stuck in two of four runs on a busy machine, and the one that was examined had this cause. The remedy is for a tracker to carry probation across such a move.
+**A donor that lacked just one slice** could end up in the same state. Progress on probation belongs to the session, so if that moved from TCP to UDP during the trial, the donor started again with every slice.
+The set-up of `proofs-jam-the-seeds-disk` stuck in two of four runs on a busy machine, and the one that was examined had this cause. A tracker now remembers whom it has given a trial, and tries such a donor again on a slice that it has.
+That gives a liar nothing, since it could have claimed the slice in its first session. To hand the old session's progress to the new one would not do: the old one may end first, and its order may still be under way.

@@ -13,7 +13,7 @@ import (
 //
 //   - It fetches a slice on this tracker's trial order, and then passes trialAudits audits.
 //   - It passes every audit for longProbation. That is for a donor that cannot be
-//     given a trial, because its disk is full or it has every slice.
+//     given a trial, as when it came with every slice.
 //   - It shows a voucher from one of the swarm's trackers.
 //
 // Progress belongs to the session, so a donor that hangs up starts again.

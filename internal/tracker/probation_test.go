@@ -245,3 +245,51 @@ func TestAnEnrolledLiarIsNotCounted(t *testing.T) {
 	}
 	knownbug.Shows(t, "9.5-enrolled-liar-is-one-false-copy", err, "slices counts as a copy of all")
 }
+
+// A donor's session begins again when it moves from TCP to UDP. Its trial slice may have been the only one that it lacked.
+func TestADonorThatReconnectsDuringItsTrialIsTriedAgain(t *testing.T) {
+	meta, m := published(t)
+	all := indextest.Model{Slices: m.Len()}.All()
+	holds := func(indexes ...uint32) *wire.Report {
+		vitals := wire.Vitals{Standing: wire.Keeping, Following: true, DiskBytes: 1e9, FreeBytes: 1e9}
+		return &wire.Report{Vitals: vitals, News: []wire.News{{Model: m.ID(), Held: indexes}}}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
+		tr.Step()
+		time.Sleep(3 * time.Second) // The tracker does not plan just after it has learnt of a model.
+		ordered := func(heard func() []wire.Message) (indexes []uint32) {
+			for range 10 {
+				time.Sleep(100 * time.Millisecond)
+				tr.PassAudits()
+			}
+			for _, message := range heard() {
+				if orders, ok := message.(*wire.Orders); ok {
+					for _, fetch := range orders.Fetch {
+						indexes = append(indexes, fetch.Ref.Index)
+					}
+				}
+			}
+			return indexes
+		}
+		join(t, tr, 2, vouched(2), holds(all...))
+		if got := ordered(joinAndListen(t, tr, 3, hello(3, wire.Donor), holds(all[1:]...))); !slices.Equal(got, all[:1]) {
+			t.Fatalf("the donor that lacks one slice was ordered %v", got)
+		}
+
+		heard := joinAndListen(t, tr, 3, hello(3, wire.Donor), holds(all...))
+		trial := ordered(heard)
+		if len(trial) != 1 {
+			t.Fatalf("in its second session the donor was ordered %v", trial)
+		}
+		tr.Responder(hello(3, wire.Donor).Self.ID)(frames(holds(trial...)))
+		ordered(heard)
+		if newcomers := tr.Status().Newcomers; newcomers != 0 {
+			t.Errorf("%d donors are still on probation", newcomers)
+		}
+
+		if got := ordered(joinAndListen(t, tr, 4, hello(4, wire.Donor), holds(all...))); len(got) > 0 {
+			t.Errorf("a stranger that claims every slice was ordered %v", got)
+		}
+	})
+}

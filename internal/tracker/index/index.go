@@ -58,6 +58,8 @@ type Index struct {
 
 	// absences holds the established donors that have gone lately.
 	absences map[wire.PeerID]*absence
+	// tried holds the donors that have been given a trial and are not established yet. It outlasts their sessions.
+	tried map[wire.PeerID]bool
 
 	tasks int
 
@@ -77,6 +79,7 @@ func New(rng *rand.Rand) *Index {
 		peers:         make(map[wire.PeerID]*Peer),
 		inviteHolders: make(map[Invite]*Peer),
 		absences:      make(map[wire.PeerID]*absence),
+		tried:         make(map[wire.PeerID]bool),
 		counted:       newPool(countedPool),
 		uncounted:     newPool(uncountedPool),
 		subnets:       make(subnetTable),

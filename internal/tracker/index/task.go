@@ -129,7 +129,9 @@ func (x *Index) Begin(task Task, now time.Time) {
 		t.origin.probeDue = false
 	}
 	t.Donor.tasks = append(t.Donor.tasks, t)
-	if !t.Trial {
+	if t.Trial {
+		x.noteTrial(t.Donor)
+	} else {
 		t.Slice.tasks = append(t.Slice.tasks, t)
 	}
 	// Nothing waits for a web server, which may be down, or for what a donor says that another tracker has ordered.

@@ -13,6 +13,7 @@ import (
 // a donor that never finishes its trial delays nobody for long. One that needs an origin takes a place in that origin's window.
 //
 // A tracker sees only that the donor answers the order, and then passes audits. So a donor with no room is ordered a slice that it has.
+// So is one that lacks no slice, but only if it has had a trial before, which may have brought the last that it lacked.
 const (
 	// costlyTrials is how many test orders for new donors one round of planning may give, if the slice must come
 	// from holders that are busy with other copies.
@@ -40,7 +41,7 @@ func (r *round) orderTrials() {
 		case r.tryOn(p, &sources[atBusyHolders]):
 			allowed--
 		case r.tryOn(p, &sources[atWebServers]):
-		case p.FreeBytes-p.ObsoleteBytes < r.largestBytes:
+		case p.FreeBytes-p.ObsoleteBytes < r.largestBytes, p.Claims() >= r.catalog.slices:
 			r.tryOnHeld(p)
 		}
 	}
@@ -66,11 +67,12 @@ func (r *round) awaitingTrial(heeds func(*index.Peer) bool) []*index.Peer {
 		busy := slices.ContainsFunc(p.Tasks(), func(t *index.Task) bool { return !t.Overdue })
 		onTrial := p.OnProbation() && p.Active() && heeds(p)
 		mustWait := p.Delivered() || busy || len(p.Tasks()) > maxOverdueTrials || r.now.Sub(p.FailedAt()) < restAfterFailure
+		canBeTried := p.Claims() < r.catalog.slices || r.x.WasTried(p)
 		switch {
 		case !onTrial:
 		case mustWait:
 			r.waiting = true
-		case (p.FreeBytes > 0 || p.Claims() > 0) && p.Claims() < r.catalog.slices:
+		case (p.FreeBytes > 0 || p.Claims() > 0) && canBeTried:
 			candidates = append(candidates, p)
 			names[p.Network]++
 		}
