@@ -156,7 +156,17 @@ func (in *Internet) plugIn(at *Namespace, bridge string, n int, addr netip.Prefi
 	if err != nil {
 		return nil, err
 	}
-	return h, ns.IP(fmt.Sprintf("addr add %s dev eth0", addr), "link set eth0 up")
+	if err := ns.IP(fmt.Sprintf("addr add %s dev eth0", addr), "link set eth0 up"); err != nil {
+		return nil, err
+	}
+	return h, errors.Join(ns.awaitRunning("eth0"), at.awaitRunning(h.Plug), at.awaitRunning(bridge))
+}
+
+// awaitRunning returns once a device passes packets. The kernel acts on a new carrier in the background, seconds later if it is
+// busy, and drops what is sent until then. Asking about the device makes a recent kernel act at once.
+func (ns *Namespace) awaitRunning(device string) error {
+	const script = `until ip link show dev "$0" | grep -Eq "state (UP|UNKNOWN)"; do sleep 0.01; done`
+	return ns.Run("", "timeout", "60", "sh", "-c", script, device)
 }
 
 // Router adds an empty home.
