@@ -77,7 +77,7 @@ func readPublicList(dir string) *publicList {
 	return l
 }
 
-// strike durably takes a slice off the list before it is fetched again, since that fetch is a private one. It spoils
+// strike durably takes a slice off the list before it is fetched again or continued, since that fetch is a private one. It spoils
 // the hash in place, which needs no room on the disk. If the list still cannot be read, it replaces it with a mark that no
 // folder has, since the list may have named a drive that is away.
 func (l *publicList) strike(slice manifest.Hash) error {
@@ -182,9 +182,7 @@ func settlePrivacy(dir string, asked bool) (private bool, err error) {
 	list = fmt.Appendln(nil, strings.Join(marks, "\n"))
 	public := make(map[manifest.Hash]bool)
 	for _, f := range files {
-		if f.Final {
-			public[f.Slice.Hash] = true
-		}
+		public[f.Slice.Hash] = true
 	}
 	moved, _ := store.SurveyUnfinished(filepath.Join(dir, SlicesDir))
 	for _, hash := range moved {

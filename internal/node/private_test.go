@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -126,4 +127,35 @@ func TestACopyOfThePrivateSlicesIsStillPrivateAfterTheyAreDeleted(t *testing.T) 
 	start(false, true, nil)
 	start(false, false, os.Remove(filepath.Join(dir, PrivateFile)))
 	start(false, false, nil)
+}
+
+func TestASliceThatAPublicChatLeftUnfinishedIsPrivateOnlyOnceItIsContinued(t *testing.T) {
+	dir := t.TempDir()
+	weights := bytes.Repeat([]byte("weights "), 128)
+	hashes := manifest.Cut(weights, 512)
+	firstChunk, err := hashes.Verify(0, weights[:512])
+	if err != nil {
+		t.Fatal(err)
+	}
+	fetch := func(opts store.Options) {
+		t.Helper()
+		s, err := store.Open(filepath.Join(dir, SlicesDir), opts)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, beginErr := s.Begin(hashes, false)
+		_, putErr := s.Put(firstChunk)
+		if err := errors.Join(beginErr, putErr, s.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	fetch(store.Options{})
+	if _, err := settlePrivacy(dir, true); err != nil || HoldsPrivateSlices(dir) {
+		t.Fatalf("a private start that fetched nothing made the chatter private for good, or failed: %v", err)
+	}
+	fetch(store.Options{BeforeAdd: readPublicList(dir).strike})
+	if !HoldsPrivateSlices(dir) {
+		t.Error("the next start would show which slice a private chat has continued")
+	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,6 +36,22 @@ func TestASliceThatStaysOnlyForASecretTurnCountsAsAddedByIt(t *testing.T) {
 	// The newest slice would have stayed in any case.
 	if !slices.Equal(added, hashes[:1]) || !s.Has(hashes[0]) || s.Has(hashes[1]) {
 		t.Errorf("%d slices count as added, and %d are left", len(added), len(s.List()))
+	}
+}
+
+func TestAnUnfinishedSliceIsNotContinuedUnnoticed(t *testing.T) {
+	dir, begun, unverified := t.TempDir(), newSample(1), newSample(2)
+	s := openDir(t, dir, Options{})
+	want(t, add(s, begun, 1), nil)
+	want(t, s.Unverified.Keep(unverified.Slice, unverified.chunks(0), false), nil)
+	want(t, s.Close(), nil)
+
+	refusal := errors.New("refused")
+	s = openDir(t, dir, Options{BeforeAdd: func(manifest.Hash) error { return refusal }})
+	want(t, add(s, begun, begun.Chunks()), refusal)
+	want(t, s.Unverified.Keep(unverified.Slice, unverified.chunks(1), false), refusal)
+	if s.Have(begun.Hash) != manifest.ChunkRange(0, 1) || len(s.Unverified.Read(unverified.Slice)) != 1 {
+		t.Error("a slice has changed")
 	}
 }
 

@@ -111,8 +111,8 @@ type Options struct {
 	// LoadKept, if it is set, returns the versions that the owner keeps. It is given the store's folder, and what is in it. It is called
 	// when the store opens, and when a Rescan has found slices. It must not use the store.
 	LoadKept func(dir string, locate Locator) retain.Kept
-	// BeforeAdd, if it is set, is called before a slice gets a file in the folder, or is spared from eviction for a turn whose use
-	// is hidden, and never twice at once. If it returns an error, the slice is not stored.
+	// BeforeAdd, if it is set, is called before a slice gets a file in the folder, has an unfinished file continued, or is spared from
+	// eviction for a turn whose use is hidden, and never twice at once. If it returns an error, the slice is not stored.
 	BeforeAdd func(manifest.Hash) error
 	// MayTakeIn, if it is set, is asked before Cache.Rescan takes in any files. It must not use the store.
 	MayTakeIn func() bool

@@ -41,12 +41,12 @@ func (u *Unverified) Keep(slice manifest.Slice, chunks map[int][]byte, evict boo
 		if err := s.Cache.makeRoom(footprint{capBytes: int64(slice.Bytes), diskBytes: int64(slice.Bytes)}, evict, nil); err != nil {
 			return sliceError(slice.Hash, err)
 		}
-		if err := s.opts.BeforeAdd(slice.Hash); err != nil {
-			return sliceError(slice.Hash, err)
-		}
 	} else if free, err := s.Room.freeBytes(); err != nil || free-int64(len(chunks)*slice.ChunkBytes) < s.Room.HeadroomBytes() {
 		// No room on the disk is reserved for an abandoned slice, so others may have taken it.
 		return sliceError(slice.Hash, ErrFull)
+	}
+	if err := s.opts.BeforeAdd(slice.Hash); err != nil {
+		return sliceError(slice.Hash, err)
 	}
 	written, err := writeUnverified(s.disk, slice, chunks, isNew)
 	if err != nil && isNew {

@@ -33,6 +33,11 @@ func (s *Store) begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 	s.dropIf(slice.Hash, func(e *entry) bool {
 		return e.state == abandoned && (!sameShape(e.slice, slice) || e.unverified != nil)
 	})
+	if s.entryIf(slice.Hash, func(e *entry) bool { return e.state == abandoned }) != nil {
+		if err := s.opts.BeforeAdd(slice.Hash); err != nil {
+			return have, sliceError(slice.Hash, err)
+		}
+	}
 	s.mu.Lock()
 	have, err = s.index.resume(slice, !evict)
 	need := footprint{capBytes: int64(slice.Bytes) - s.index.quarantinedRoom(slice.Hash), diskBytes: int64(slice.Bytes)}

@@ -1223,6 +1223,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [unenrolling-a-renewed-name-takes-its-old-key](unenrolling-a-renewed-name-takes-its-old-key.md): `enrol --remove NAME` took the old key of a name that had been used again.
 - [unenrolling-lets-a-revoked-donor-back](unenrolling-lets-a-revoked-donor-back.md): `enrol --remove` on a revoked donor let it back in.
 - [unfinished-move-cannot-be-taken-back](unfinished-move-cannot-be-taken-back.md): A move that could never finish emptied the cache into a file that no command took back.
+- [unfinished-slice-keeps-a-chatter-private](unfinished-slice-keeps-a-chatter-private.md): A slice that an ordinary chat left unfinished kept a chatter private.
 - [unfollowed-tracker-never-evicts](unfollowed-tracker-never-evicts.md): Behind a first tracker that ordered nothing, repair on full disks waited for room.
 - [unlisted-tracker-moves-the-seed](unlisted-tracker-moves-the-seed.md): With the tracker's key lost, `host` moved to the default ports and did not say what to do.
 - [unopened-reasoning-passes-as-content](unopened-reasoning-passes-as-content.md): Reasoning that the model had not opened came as content, with its closing tag.
