@@ -11,7 +11,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [9.14-gpu-guard-not-run-again](9.14-gpu-guard-not-run-again.md): The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU.
 - [9.24-pull-hung-once](9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
 - [donor-moved-before-the-upgrade-stays-idle](donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
-- [moved-session-loses-its-trial](moved-session-loses-its-trial.md): A donor whose session moves during its trial can wait ten minutes to count.
 - [new-swarm-never-evicts-inherited-copies](new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [refused-change-from-a-spare-stops-a-model](refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model until `catch-up`.
 - [refused-change-stops-a-model-at-the-second-tracker](refused-change-stops-a-model-at-the-second-tracker.md): A change that the swarm has refused stops a model at the second tracker.
@@ -704,6 +703,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [moved-private-weights-are-offered](moved-private-weights-are-offered.md): An unfinished `export --move` ended privacy.
 - [moved-seed-serves-a-revoked-invite](moved-seed-serves-a-revoked-invite.md): A moved server's seed served a revoked invite.
 - [moved-server-keeps-old-seed-address](moved-server-keeps-old-seed-address.md): After the server's tracker was given a new address, invites still had the seed's old one.
+- [moved-session-loses-its-trial](moved-session-loses-its-trial.md): A donor whose session moved during its trial waited ten minutes to count.
 - [moved-tracker-leaves-volunteers-at-the-old-server](moved-tracker-leaves-volunteers-at-the-old-server.md): Volunteers stayed with the old server after its tracker had moved, and got replaced models as confirmed.
 - [moved-tracker-takes-seeds-address](moved-tracker-takes-seeds-address.md): Moving only the tracker signed in a false address for the seed.
 - [named-version-leaves-no-record](named-version-leaves-no-record.md): A conversation changed version once its client stopped naming one.
