@@ -27,7 +27,9 @@ func SameFile(a, b string) bool {
 // WriteFile replaces the file at path. When it returns nil, the new contents
 // are on disk under that name.
 func WriteFile(path string, data []byte, perm fs.FileMode) error {
-	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+TempSuffix)
+	f, err := AwaitDescriptors(func() (*os.File, error) {
+		return os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+TempSuffix)
+	})
 	if err != nil {
 		return err
 	}
@@ -71,7 +73,7 @@ func Mkdir(dir string, perm fs.FileMode) error {
 // CreateEmpty makes an empty file, such as a lock, unless it exists, and gives it an owner as WriteFile does. It leaves any
 // error for whoever uses the file to report.
 func CreateEmpty(path string) {
-	if f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+	if f, err := OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
 		InheritOwner(f, path)
 		f.Close()
 	}
@@ -91,7 +93,7 @@ func SyncDir(dir string) error {
 		// Windows cannot sync a folder, and need not, because NTFS journals renames.
 		return nil
 	}
-	d, err := os.Open(dir)
+	d, err := Open(dir)
 	if err != nil {
 		return err
 	}

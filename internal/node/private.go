@@ -35,7 +35,7 @@ func HoldsPrivateSlices(dir string) bool {
 // findPrivateSlices reports whether the chatter's folder of slices may have private ones, and whether a folder may that is
 // away just now.
 func findPrivateSlices(dir string) (here, elsewhere bool) {
-	list, err := os.ReadFile(filepath.Join(dir, PrivateFile))
+	list, err := durable.ReadFile(filepath.Join(dir, PrivateFile))
 	if err != nil {
 		return !errors.Is(err, fs.ErrNotExist), false
 	}
@@ -64,7 +64,7 @@ type publicList struct {
 
 func readPublicList(dir string) *publicList {
 	l := &publicList{path: filepath.Join(dir, PrivateFile)}
-	text, err := os.ReadFile(l.path)
+	text, err := durable.ReadFile(l.path)
 	if err != nil {
 		return l
 	}
@@ -89,7 +89,7 @@ func (l *publicList) strike(slice manifest.Hash) error {
 	if !listed && l.offsets != nil {
 		return nil
 	}
-	f, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	f, err := durable.OpenFile(l.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err == nil {
 		if listed {
 			_, err = f.WriteAt([]byte{'-'}, offset)
@@ -166,7 +166,7 @@ func settlePrivacy(dir string, asked bool) (private bool, err error) {
 		unmarkSlices(dir)
 		return true, nil
 	}
-	list, _ := os.ReadFile(path) // There is none if the chatter has not been private.
+	list, _ := durable.ReadFile(path) // There is none if the chatter has not been private.
 	marks, _ := marksIn(dir, list)
 	if !asked {
 		// If the file that marks the chatter as private cannot be removed, the chatter may stay private without need,

@@ -44,7 +44,7 @@ func marksIn(dir string, list []byte) (present, absent []string) {
 // It moves nothing that PrivateFile has already.
 func markSlices(dir string) (mark string) {
 	path := filepath.Join(dir, PrivateFile)
-	list, err := os.ReadFile(path)
+	list, err := durable.ReadFile(path)
 	if err != nil {
 		return ""
 	}
@@ -67,7 +67,7 @@ func markSlices(dir string) (mark string) {
 // That may be a bare mount point, and once it has a mark of its own, nothing else would tell of the drive.
 func markUnknownFolder(dir string) {
 	path := filepath.Join(dir, PrivateFile)
-	list, err := os.ReadFile(path)
+	list, err := durable.ReadFile(path)
 	if present, absent := marksIn(dir, list); err != nil || len(present)+len(absent) > 0 {
 		return
 	}
@@ -80,7 +80,7 @@ func markUnknownFolder(dir string) {
 // unmarkSlices forgets the mark of a folder that has no private slices. If that fails, the next start tries again.
 func unmarkSlices(dir string) {
 	path := filepath.Join(dir, PrivateFile)
-	list, _ := os.ReadFile(path)
+	list, _ := durable.ReadFile(path)
 	present, _ := marksIn(dir, list)
 	text := string(list)
 	for _, mark := range present {
@@ -99,7 +99,7 @@ const endedMarksFile = "private-ended"
 const maxEndedMarks = 256
 
 func endedMarks(dir string) []string {
-	text, _ := os.ReadFile(filepath.Join(dir, endedMarksFile)) // There is none until privacy has ended once.
+	text, _ := durable.ReadFile(filepath.Join(dir, endedMarksFile)) // There is none until privacy has ended once.
 	return strings.Fields(string(text))
 }
 
@@ -136,7 +136,7 @@ func reviveMarks(dir string) bool {
 		return true
 	}
 	path := filepath.Join(dir, PrivateFile)
-	list, err := os.ReadFile(path)
+	list, err := durable.ReadFile(path)
 	unreadable := err != nil && !errors.Is(err, fs.ErrNotExist)
 	if unreadable || durable.WriteFile(path, fmt.Appendf(list, "\n%s\n", strings.Join(returned, "\n")), 0o600) != nil {
 		return false

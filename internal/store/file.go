@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
@@ -151,7 +151,7 @@ func FileOf(dir string, s manifest.Slice) File {
 
 // Verify checks that the file holds the whole slice.
 func (f File) Verify() error {
-	r, err := os.Open(f.Path)
+	r, err := durable.Open(f.Path)
 	if err != nil {
 		return err
 	}

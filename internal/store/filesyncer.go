@@ -9,6 +9,8 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
 // A fileSyncer syncs the files of a user or an operator, which the store never writes, before a proof is made from them. Such a
@@ -89,7 +91,7 @@ func syncPath(path string) error {
 	if err != nil || (info.IsDir() && runtime.GOOS == "windows") {
 		return err
 	}
-	f, err := os.OpenFile(path, syncFlag(), 0)
+	f, err := durable.OpenFile(path, syncFlag(), 0)
 	if err == nil {
 		err = errors.Join(f.Sync(), f.Close())
 	}

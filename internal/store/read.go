@@ -94,8 +94,6 @@ func (s *Store) handleError(e *entry, err error) error {
 			}
 		}
 		err = fmt.Errorf("%w (%s)", ErrRotten, err.Error())
-	case diskFull(err):
-		err = fmt.Errorf("%w: %w", ErrFull, err)
 	}
-	return sliceError(e.slice.Hash, err)
+	return sliceError(e.slice.Hash, ExplainFull(err))
 }

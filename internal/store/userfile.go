@@ -32,7 +32,9 @@ func (d *userDrive) statAll(paths []string) []fs.FileInfo {
 }
 
 func (d *userDrive) open(path string) (userFile, error) {
-	f, err := ctxtime.Within(&d.Guard, drivePatience, func() (*os.File, error) { return os.Open(path) })
+	f, err := durable.AwaitDescriptors(func() (*os.File, error) {
+		return ctxtime.Within(&d.Guard, drivePatience, func() (*os.File, error) { return os.Open(path) })
+	})
 	return userFile{f, d}, err
 }
 
@@ -64,7 +66,7 @@ func IsAmongFiles(path string, others []string) bool {
 
 // IsServed reports whether a running seed or donor of any data folder has marked a file as one that it serves. See mark.go.
 func IsServed(path string) bool {
-	f, err := os.Open(path)
+	f, err := durable.Open(path)
 	if err != nil {
 		return false
 	}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 
@@ -49,11 +48,8 @@ func (s *Store) begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 			s.Writes.noteError(err)
 		}
 	}
-	if diskFull(err) {
-		err = fmt.Errorf("%w: %w", ErrFull, err)
-	}
 	if err != nil {
-		return have, sliceError(slice.Hash, err)
+		return have, sliceError(slice.Hash, ExplainFull(err))
 	}
 	return have, nil
 }

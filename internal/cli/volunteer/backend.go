@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/presets"
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/child"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
@@ -95,7 +96,7 @@ func (b backend) list(ctx context.Context) ([]inventory.Model, error) {
 }
 
 func (b backend) Chatter() (api.Chatter, error) {
-	set, err := presets.Load(b.presetsFile)
+	set, err := durable.AwaitDescriptors(func() (presets.Set, error) { return presets.Load(b.presetsFile) })
 	if err != nil {
 		return nil, err
 	}

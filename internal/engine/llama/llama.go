@@ -21,6 +21,7 @@ import (
 	psutil "github.com/shirou/gopsutil/v4/process"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
@@ -427,7 +428,7 @@ func (e *Engine) startChild(ctx context.Context, f *feeder) (child *process, err
 	if err := e.checkBuild(ctx); err != nil {
 		return nil, err
 	}
-	child, err = start(e.cfg.ChildArgs, e.load.Settings.Libraries)
+	child, err = durable.AwaitDescriptors(func() (*process, error) { return start(e.cfg.ChildArgs, e.load.Settings.Libraries) })
 	if err != nil {
 		return nil, err
 	}

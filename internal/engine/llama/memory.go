@@ -6,6 +6,7 @@ import (
 
 	"github.com/shirou/gopsutil/v4/mem"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
@@ -19,7 +20,7 @@ func (e *Engine) checkMemory(ctx context.Context) error {
 	}
 	ramBytes := e.load.RAMBytes
 	if ramBytes == 0 {
-		memory, err := mem.VirtualMemoryWithContext(ctx)
+		memory, err := durable.AwaitDescriptors(mem.VirtualMemory)
 		if err != nil {
 			return err
 		}

@@ -38,12 +38,25 @@ func Find(ctx context.Context, dataDir string) (*Client, bool) {
 
 // FindProcess is like Find, but also returns a process that offers no chatter.
 func FindProcess(ctx context.Context, dataDir string) (*Client, bool) {
+	return findWithin(ctx, dataDir, pingTimeout)
+}
+
+// AwaitAnswer waits while the process that has dataDir leaves calls unanswered, as it does when it has no file descriptor for them.
+// It calls slow if that takes longer than Find would wait.
+func AwaitAnswer(ctx context.Context, dataDir string, slow func()) {
+	defer time.AfterFunc(pingTimeout, slow).Stop()
+	if node.InUse(dataDir) {
+		findWithin(ctx, dataDir, durable.DescriptorPatience)
+	}
+}
+
+func findWithin(ctx context.Context, dataDir string, timeout time.Duration) (*Client, bool) {
 	c := &Client{dataDir: dataDir}
 	raw, err := durable.ReadSecret(filepath.Join(dataDir, fileName))
 	if err != nil || json.Unmarshal(raw, &c.at) != nil || !c.at.holds(dataDir) {
 		return nil, false
 	}
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	alive, err := call[bool](ctx, c, "/ping", arguments{}, chatter.Callbacks{})
 	return c, alive && err == nil

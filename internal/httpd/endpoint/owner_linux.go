@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
 // ownsSocket reports whether the TCP socket between two addresses belongs to this user.
@@ -29,7 +31,7 @@ func findSocket(from, to netip.AddrPort) (owned, found bool) {
 	for table, bytesOf := range map[string]func(netip.AddrPort) []byte{"/proc/net/tcp": plain, "/proc/net/tcp6": mapped} {
 		local := procAddress(bytesOf(from), from.Port())
 		remote := procAddress(bytesOf(to), to.Port())
-		sockets, _ := os.ReadFile(table) // A system without IPv6 has no such table.
+		sockets, _ := durable.ReadFile(table) // A system without IPv6 has no such table.
 		for line := range strings.Lines(string(sockets)) {
 			columns := strings.Fields(line)
 			if len(columns) > userColumn+2 && columns[localColumn] == local && columns[remoteColumn] == remote {

@@ -44,7 +44,7 @@ func (m Model) Sync() error {
 	for _, f := range m {
 		for _, path := range []string{f.Name(), filepath.Dir(f.Name())} {
 			_, err := ctxtime.Within(new(ctxtime.Guard), syncPatience, func() (any, error) {
-				opened, err := os.Open(path)
+				opened, err := durable.Open(path)
 				if err != nil {
 					return nil, err
 				}

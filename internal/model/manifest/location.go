@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
@@ -130,7 +131,7 @@ func (l Location) open(file int) (*os.File, error) {
 func openShared(path string) (*os.File, error) {
 	f, err := os.OpenInRoot(filepath.Dir(path), filepath.Base(path))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return os.Open(path)
+		return durable.Open(path)
 	}
 	return f, err
 }

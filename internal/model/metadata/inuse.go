@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
@@ -31,7 +32,7 @@ func (l *Store) Removed(m *manifest.Manifest) bool {
 
 // SavedManifest returns the manifest with a given hash from the Store in dir, which another process may be using.
 func SavedManifest(dir string, h manifest.Hash) (*manifest.Manifest, error) {
-	raw, err := os.ReadFile(filepath.Join(dir, manifestFile(h)))
+	raw, err := durable.ReadFile(filepath.Join(dir, manifestFile(h)))
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +43,7 @@ func SavedManifest(dir string, h manifest.Hash) (*manifest.Manifest, error) {
 // catalogue and no signature, so its result may be used only to decide what not to delete. It
 // returns an error if a file may be intact but cannot be read.
 func InUse(dir string) (manifests []*manifest.Manifest, _ error) {
-	files, err := os.ReadDir(dir)
+	files, err := durable.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -57,7 +58,7 @@ func InUse(dir string) (manifests []*manifest.Manifest, _ error) {
 		if settled[h] || (suffix != manifestSuffix && suffix != spareSuffix) {
 			continue
 		}
-		raw, err := os.ReadFile(filepath.Join(dir, file.Name()))
+		raw, err := durable.ReadFile(filepath.Join(dir, file.Name()))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}

@@ -43,7 +43,7 @@ func (dir continuityMark) path() string { return filepath.Join(string(dir), "lat
 
 // describe returns the text of a mark that has a given anchor.
 func (dir continuityMark) describe(anchor string) (string, error) {
-	f, err := os.Open(filepath.Join(string(dir), anchor))
+	f, err := durable.Open(filepath.Join(string(dir), anchor))
 	if err != nil {
 		return "", err
 	}
@@ -57,7 +57,7 @@ func (dir continuityMark) describe(anchor string) (string, error) {
 
 // check reports whether there is a mark, and whether it is the original, and unspoilt.
 func (dir continuityMark) check() (exists, isIntact bool) {
-	text, err := os.ReadFile(dir.path())
+	text, err := durable.ReadFile(dir.path())
 	anchor, _, _ := strings.Cut(string(text), " ")
 	now, anchorErr := dir.describe(anchor)
 	then, size, _ := strings.Cut(string(text), "\n")
@@ -67,7 +67,7 @@ func (dir continuityMark) check() (exists, isIntact bool) {
 
 // recordBytes returns the size of the record of replies that is beside the mark.
 func (dir continuityMark) recordBytes() (total int64) {
-	entries, _ := os.ReadDir(filepath.Join(filepath.Dir(string(dir)), swarmdir.Replies)) // There is none before the first reply.
+	entries, _ := durable.ReadDir(filepath.Join(filepath.Dir(string(dir)), swarmdir.Replies)) // There is none before the first reply.
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil {
 			total += info.Size()
@@ -81,7 +81,7 @@ func (dir continuityMark) renew() {
 	if durable.Mkdir(string(dir), 0o700) != nil {
 		return
 	}
-	old, _ := os.ReadDir(string(dir)) // An anchor that is left does no harm.
+	old, _ := durable.ReadDir(string(dir)) // An anchor that is left does no harm.
 	anchor := rand.Text()
 	durable.CreateEmpty(filepath.Join(string(dir), anchor))
 	text, err := dir.describe(anchor)
@@ -93,7 +93,7 @@ func (dir continuityMark) renew() {
 
 // spoil deletes the anchor, which needs no room on the disk.
 func (dir continuityMark) spoil() {
-	entries, _ := os.ReadDir(string(dir)) // Nothing more can be done on a disk that cannot even be read.
+	entries, _ := durable.ReadDir(string(dir)) // Nothing more can be done on a disk that cannot even be read.
 	dir.removeAnchors(entries)
 	_ = durable.SyncDir(string(dir))
 }

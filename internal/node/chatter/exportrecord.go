@@ -65,7 +65,7 @@ func (r *exportRecord) disturbed() bool {
 		return slices.ContainsFunc(r.temps, func(temp string) bool { return stampOf(temp) != "" })
 	}
 	var stamps []partStamps
-	raw, _ := os.ReadFile(r.path + stampsSuffix)
+	raw, _ := durable.ReadFile(r.path + stampsSuffix)
 	if json.Unmarshal(raw, &stamps) != nil || len(stamps) != len(r.temps) {
 		return false // Earlier versions saved no stamps.
 	}
@@ -116,7 +116,7 @@ func (r *exportRecord) create() (files []*os.File, _ error) {
 	r.replaces = make(map[string]string)
 	for _, temp := range r.temps {
 		r.replaces[r.final(temp)] = stampOf(r.final(temp))
-		f, err := os.OpenFile(temp, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+		f, err := durable.OpenFile(temp, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
 			return files, err
 		}
@@ -225,14 +225,14 @@ func (r *exportRecord) discardUnlessComplete() {
 
 // settleExports finishes or discards the exports that were killed.
 func settleExports(dataDir string, log *slog.Logger) {
-	entries, _ := os.ReadDir(filepath.Join(dataDir, exportsDir)) // The folder is missing if nothing was ever exported.
+	entries, _ := durable.ReadDir(filepath.Join(dataDir, exportsDir)) // The folder is missing if nothing was ever exported.
 	for _, entry := range entries {
 		id, complete := strings.CutSuffix(entry.Name(), completeSuffix)
 		if len(id) != exportIDLength {
 			continue
 		}
 		r := &exportRecord{path: filepath.Join(dataDir, exportsDir, id), complete: complete}
-		text, _ := os.ReadFile(filepath.Join(dataDir, exportsDir, entry.Name()))
+		text, _ := durable.ReadFile(filepath.Join(dataDir, exportsDir, entry.Name()))
 		r.temps = strings.Split(string(text), "\x00")
 		if slices.ContainsFunc(r.temps, func(temp string) bool { return !strings.HasSuffix(temp, r.tempSuffix()) }) {
 			continue

@@ -210,7 +210,7 @@ func (f *fingerprints) save(version string, v *versionPrints, sync bool) error {
 	if v.saved < 0 {
 		return durable.WriteFile(path, encodePrints(v.ordered), 0o600)
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	file, err := durable.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -227,7 +227,7 @@ func (f *fingerprints) save(version string, v *versionPrints, sync bool) error {
 // load reads the files that have not been read yet. The caller must hold f.mu.
 func (f *fingerprints) load() (failures error) {
 	if f.unread == nil {
-		entries, err := os.ReadDir(f.dir)
+		entries, err := durable.ReadDir(f.dir)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -239,7 +239,7 @@ func (f *fingerprints) load() (failures error) {
 		}
 	}
 	for version := range f.unread {
-		raw, err := os.ReadFile(filepath.Join(f.dir, version))
+		raw, err := durable.ReadFile(filepath.Join(f.dir, version))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			failures = errors.Join(failures, err)
 			continue

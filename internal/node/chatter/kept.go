@@ -55,7 +55,7 @@ func (r KeptRecord) Load(slicesDir string, locate store.Locator) retain.Kept {
 // read returns the kept versions, given the models in the chatter's libraries. An earlier Kestrel did not record how a version came, so
 // until its folder has been migrated, each one that it may have saved counts.
 func (r KeptRecord) read(slicesDir string, models []*manifest.Manifest, locate store.Locator) (kept retain.Kept, migrated bool) {
-	files, listErr := os.ReadDir(r.dir())
+	files, listErr := durable.ReadDir(r.dir())
 	_, markErr := os.Stat(filepath.Join(slicesDir, migratedFile))
 	migrated = listErr == nil && markErr == nil
 	recorded := make(map[string]bool)
@@ -70,7 +70,7 @@ func (r KeptRecord) read(slicesDir string, models []*manifest.Manifest, locate s
 		delete(recorded, m.Hash().String())
 	}
 	for name := range recorded {
-		raw, _ := os.ReadFile(filepath.Join(r.dir(), name)) // What cannot be read does not parse.
+		raw, _ := durable.ReadFile(filepath.Join(r.dir(), name)) // What cannot be read does not parse.
 		if m, err := manifest.Parse(raw, manifest.Sum(raw)); err == nil && m.Hash().String() == name {
 			kept = append(kept, m)
 		}

@@ -103,7 +103,7 @@ func (c *Chatter) moveNote(path string) string {
 // checkMayTakeBack returns an error if the slices in an unfinished move's file may be private ones that the chatter has since forgotten,
 // and would now offer to others.
 func (c *Chatter) checkMayTakeBack(path string) error {
-	noted, _ := os.ReadFile(c.moveNote(path)) // There is none on a machine that has never been private.
+	noted, _ := durable.ReadFile(c.moveNote(path)) // There is none on a machine that has never been private.
 	if privacyEndedSince := string(noted) != c.cfg.EndedPrivacy; privacyEndedSince && !c.cfg.Private {
 		return fmt.Errorf("%s is an unfinished move's file, and its weights could reveal a private chat that this machine once had; "+
 			"run the command again with --private, or delete that file", path)
@@ -193,7 +193,7 @@ func (mv *move) inspect(imported bool) error {
 // open opens or creates the files. It never shortens one.
 func (mv *move) open() error {
 	for i, path := range mv.paths {
-		f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
+		f, err := durable.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
 		if err != nil {
 			return err
 		}
@@ -214,7 +214,7 @@ func (mv *move) open() error {
 }
 
 func beginsWithZeros(path string) bool {
-	f, err := os.Open(path)
+	f, err := durable.Open(path)
 	if err != nil {
 		return false
 	}
@@ -310,7 +310,7 @@ func (mv *move) nextStep(left []int) ([]int, error) {
 	// A slice that has to be fetched takes its room twice.
 	firstBytes := int64(mv.manifest.SliceBytes(left[0]))
 	if roomBytes < 2*firstBytes {
-		return nil, fmt.Errorf("the disk that holds %s needs %s free, beside any --headroom", mv.paths[0], units.Bytes(2*firstBytes))
+		return nil, fmt.Errorf("%w: the one that holds %s needs %s free, beside any --headroom", store.ErrFull, mv.paths[0], units.Bytes(2*firstBytes))
 	}
 	roomBytes = min(roomBytes/2, moveStepBytes)
 	spareBytes := max(mv.store.Room.SpareBytes(), 0)

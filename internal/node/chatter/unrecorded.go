@@ -34,9 +34,9 @@ const knownSuffix = "-known"
 
 func newUnrecorded(dir string) *unrecorded {
 	u := &unrecorded{dir: dir, due: make(map[string]bool)}
-	known, _ := os.ReadFile(dir + knownSuffix) // Without it, more is doubted.
+	known, _ := durable.ReadFile(dir + knownSuffix) // Without it, more is doubted.
 	u.known = strings.Fields(string(known))
-	entries, err := os.ReadDir(dir)
+	entries, err := durable.ReadDir(dir)
 	if !errors.Is(err, fs.ErrNotExist) {
 		u.listErr = err
 	}
@@ -54,7 +54,7 @@ func (u *unrecorded) forgotten(version string) bool {
 	if u.listErr == nil && !slices.Contains(u.earlier, version) {
 		return false
 	}
-	text, err := os.ReadFile(filepath.Join(u.dir, version))
+	text, err := durable.ReadFile(filepath.Join(u.dir, version))
 	if end, parseErr := time.Parse(time.RFC3339, string(text)); parseErr == nil {
 		return time.Now().Before(end)
 	}
