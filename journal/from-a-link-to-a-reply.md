@@ -23,8 +23,8 @@ The operator and the newcomer had empty homes, in one network namespace. The pro
 | the chat page | "Sent to others" was 3.1 MB on a machine that had served nobody, since it counts acknowledgements. | The label says so. |
 | the chat page | The forecast of a first chat stayed up during the reply, and with the whole model on the disk. | It goes. |
 | the join page | It polled a path that answered 404. | Fixed. |
-| the missing engine's error | It names `kestrel`, which a friend who has only unpacked the download does not have on the path. | Open. |
-| the tracker's log | `too few donors: 853`, where 853 counts slices, and there were no donors. | Open. |
+| the missing engine's error | It names `kestrel`, which a friend who has only unpacked the download does not have on the path. | Any error that advises a command then says what to type. |
+| the tracker's log | `too few donors: 853`, where 853 counts slices, and there were no donors. | Its key is `slices_by_cause`. |
 | the guide to chatting | It did not say what to give a coding tool, nor that a small model cannot drive one. | It does. |
 
 **Not tried:** a release's archive, a second machine, and a tool that works by calls, whose prompts of 10,000 tokens this model does not follow.

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	_ "github.com/kestrel-commons/kestrel/internal/cli/smallstacks" // It acts as the program starts.
+	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
 // These are the exit statuses that shells report for a process that Ctrl-C, or a closed pipe, has killed.
@@ -31,7 +33,7 @@ func main() {
 	_ = os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true")
 
 	ctx := interrupt.Context()
-	err := autostart.Run(ctx, newRoot().ExecuteContext)
+	err := store.ExplainFull(autostart.Run(ctx, newRoot().ExecuteContext))
 	interrupted := ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx)))
 	switch {
 	case err == nil:
@@ -41,9 +43,17 @@ func main() {
 		fmt.Fprintln(os.Stderr, "kestrel: interrupted")
 		os.Exit(exitInterrupted)
 	default:
-		fmt.Fprintln(os.Stderr, "kestrel:", progress.Visible(strings.Join(strings.Fields(err.Error()), " ")))
+		fmt.Fprintln(os.Stderr, "kestrel:", progress.Visible(withProgramsName(strings.Join(strings.Fields(err.Error()), " "))))
 		os.Exit(1)
 	}
+}
+
+// withProgramsName says how to run this program, if a message advises a command and the shell would not find it.
+func withProgramsName(message string) string {
+	if _, err := exec.LookPath("kestrel"); err != nil && strings.Contains(message, "`kestrel ") {
+		return fmt.Sprintf("%s (kestrel is not on your PATH, so type %s for it)", message, os.Args[0])
+	}
+	return message
 }
 
 // closedOutput reports whether an error means only that the reader of standard output has had enough, as head does.

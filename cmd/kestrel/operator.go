@@ -41,7 +41,11 @@ func announceCatalog(ctx context.Context, env *environment, folder *publish.Fold
 		// If no interim catalogue can be signed, the urgent change goes out with the rest.
 		if interim, heldBack, err := hosting.Interim(ctx, env.dir, folder); err == nil && heldBack != nil {
 			envelope = interim
-			env.note("The seed is stopped, paused or out of reach, so the swarm keeps the earlier version of %s until it is back.", strings.Join(heldBack, " and "))
+			why := "It is stopped, paused or out of reach, or cannot find the files"
+			if _, lacking := folder.Snapshot(); lacking != nil {
+				why = "It lacks hashes: " + lacking.Error()
+			}
+			env.note("The swarm keeps the earlier version of %s until the seed can serve the new one. %s.", strings.Join(heldBack, " and "), why)
 		}
 	}
 	if err == nil {

@@ -117,7 +117,7 @@ func (sm *shortfallMonitor) warnOf(m *index.Model, stuck time.Duration) {
 	status := placement.Diagnose(sm.index, m)
 	sm.log.Warn("some slices still have fewer copies than promised; for details run `kestrel status`",
 		"model", sm.nameOf(m), "slices", status.AtRisk, "least_copies", status.MinCopies, "floor", wire.Floor,
-		"for", stuck.Round(time.Second), "why", status.Why())
+		"for", stuck.Round(time.Second), "slices_by_cause", status.Why())
 }
 
 func (sm *shortfallMonitor) nameOf(m *index.Model) string {

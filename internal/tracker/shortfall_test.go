@@ -32,7 +32,7 @@ func TestTrackerWarnsWhenSlicesStayBelowTheFloor(t *testing.T) {
 				t.Fatalf("want %d warnings by now, and the log is:\n%s", c.warnings, &log)
 			}
 		}
-		if !strings.Contains(log.String(), `model=m slices=201`) || !strings.Contains(log.String(), "too few donors") {
+		if !strings.Contains(log.String(), `model=m slices=201`) || !strings.Contains(log.String(), `slices_by_cause="too few donors: 201"`) {
 			t.Errorf("the warning does not say what is wrong:\n%s", &log)
 		}
 	})

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
 // Backend is the volunteer behind the APIs.
@@ -99,5 +100,5 @@ func failureOf(err error) *Failure {
 	if errors.Is(err, trackerclient.ErrUnknownModel) {
 		return &Failure{http.StatusNotFound, "model_not_found", err}
 	}
-	return &Failure{http.StatusServiceUnavailable, "unavailable", err}
+	return &Failure{http.StatusServiceUnavailable, "unavailable", store.ExplainFull(err)}
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
 const (
@@ -182,7 +183,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		last.Result, err = json.Marshal(result)
 	}
 	if err != nil {
-		last.Error = err.Error()
+		last.Error = store.ExplainFull(err).Error()
 	}
 	_ = send(last) // The write fails only if the caller has disconnected.
 }

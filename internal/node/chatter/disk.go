@@ -69,11 +69,11 @@ func (d disk) reserve(m *manifest.Manifest, indexes []int) (release func(), err 
 	if need > room {
 		unreserve()
 		if need <= room+othersBytes && !needsNoFreeSpace {
-			return nil, fmt.Errorf("the weights of %s that you asked for take %s, but there is no room for them beside the %s that another pull or copy is storing; "+
-				"wait for that to end, free some space, or raise --cache", m.Name(), units.Bytes(need), units.Bytes(othersBytes))
+			return nil, fmt.Errorf("%w: the weights of %s that you asked for take %s, but there is no room for them beside the %s that another pull or copy is storing; "+
+				"wait for that to end, free some space, or raise --cache", store.ErrFull, m.Name(), units.Bytes(need), units.Bytes(othersBytes))
 		}
-		return nil, d.store.Room.BlameKept(fmt.Errorf("the weights of %s that you asked for take %s, but the disk and the --cache limit leave room for %s; "+
-			"free some space, or raise --cache", m.Name(), units.Bytes(need), units.Bytes(max(room, 0))))
+		return nil, d.store.Room.BlameKept(fmt.Errorf("%w: the weights of %s that you asked for take %s, but the disk and the --cache limit leave room for %s; "+
+			"free some space, or raise --cache", store.ErrFull, m.Name(), units.Bytes(need), units.Bytes(max(room, 0))))
 	}
 	unclaim := d.store.Cache.Hold(retain.Pull, m.HashesOf(indexes)...)
 	return func() { unclaim(); unreserve() }, nil

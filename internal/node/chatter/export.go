@@ -208,8 +208,8 @@ func (c *Chatter) planExport(ctx context.Context, m *manifest.Manifest, to Desti
 		}
 	}
 	if freeBytes < needBytes {
-		return exportPlan{}, fmt.Errorf("exporting %s takes %s, but the disk that holds %s has room for only %s, beside other exports and any --headroom that is kept free there",
-			m.Name(), units.Bytes(needBytes), to.Path, units.Bytes(freeBytes))
+		return exportPlan{}, fmt.Errorf("%w: exporting %s takes %s, but the disk that holds %s has room for only %s, beside other exports and any --headroom that is kept free there",
+			store.ErrFull, m.Name(), units.Bytes(needBytes), to.Path, units.Bytes(freeBytes))
 	}
 	plan := exportPlan{budgetBytes: math.MaxInt64, keepFetched: true, room: &exportRoom{store: s}}
 	if len(missing) > 0 {

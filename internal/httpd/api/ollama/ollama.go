@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
 // version is the version of Ollama whose API this package follows. Clients choose which features to use by it.
@@ -139,7 +140,7 @@ func (s server) pull(c *api.Conn) error {
 	done := make(chan error)
 	go func() {
 		_, err := chatter.Pull(ctx, name, false)
-		done <- err
+		done <- store.ExplainFull(err)
 	}()
 	for ticks := time.Tick(progressInterval); ; {
 		select {
