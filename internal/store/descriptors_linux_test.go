@@ -35,7 +35,7 @@ func TestALackOfDescriptorsIsWaitedOut(t *testing.T) {
 
 		takeDescriptors(t, 2*durable.DescriptorPatience)
 		_, err = s.Read(x.Slice, nil)
-		if want(t, err, syscall.EMFILE); !s.Has(x.Slice.Hash) {
+		if want(t, err, syscall.EMFILE); !s.Has(x.Hash) {
 			t.Error("the slice was dropped")
 		}
 	})
