@@ -22,7 +22,6 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - A seed called a slice damaged for a moment, when a command had deleted `HASH.chunks` just before the seed took up the new catalogue (seen).
 - In one outside storm, 73 of a chatter's files went at a remount after disk errors. The store logged no deletion, so the file system's own repair is suspected (seen).
 - On disks with 2% to spare, one outside storm did not reach three copies in 90 s (seen).
-- A seed proves a replaced version but does not upload it, so a conversation on that version fails once the donors have needed all of its room.
 - A web origin's proofs take up to three requests for each expert, so a large `leave` should meet a hub's limit on requests.
 - A stranger can make a seed read 512 MB a second, and send 3 Mbit/s of proofs outside the upload queue, for each network. Only `max-upload` bounds that further.
 - Under a lowered cap with no anchor, a slice whose two other donors are strangers that refuse to serve it is unreported by its one real holder for as long as they are listed.
@@ -30,13 +29,13 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - A seed does not follow a retired version's file that is moved.
 - Each round of shedding looks up the holders of every slice: 70 slices a second at 150,000, and 170 at 15,000 (seen).
 - After a web server has sent wrong bytes, a donor asks for those slices of a listed model again only after ten minutes, so a lowered cap can lag that long behind a mended server (seen: nothing freed 130 s after). So it does for a `Retry-After` of 600 s.
-- A damaged file whose manifest is lost is never put to an anchor by its hash, so it waits out the orphan's week. A restarted donor that is leaving does free it.
+- A damaged file whose manifest is lost is never put to an anchor by its hash. A restarted donor that is leaving does free it.
 - A damaged file of a retired version that is found after a `discard` waits for the hourly sweep.
 - A donor judges anchors by the newest catalogue that it has. If it and all of its trackers are cut off from a revocation, it still takes that donor's proof.
 - One donor fills at 170 slices a second on loopback, whatever their size (seen).
 - Donors offer the room of retired copies that no anchor can prove, so the tracker may plan a slice's first copy with room that is not there.
 - A donor whose download fell to 20 kB/s delayed a small web model's three copies to 68, 124 and 126 s, against 64 s before [first copies had one window](off-the-seed.md) (seen). One donor's share has been capped since, and that was not timed. A seed that chats keep busy should have the same tail.
-- A staged model cannot be imported before its release. A mirror deletes no other model's slices for a new version of its own, and only warns.
+- A mirror deletes no other model's slices for a new version of its own, and only warns.
 - With tight disks, 1,612 slices that have no copy and 30 chats, only 68 got one in ten minutes, of 340 that the seed could send (simulated).
 - All web servers share one lane of each donor's first copies, so a slow one may hold up another's model.
 - A full donor may lose staged copies while a donor with free room is resting after a failure.
@@ -77,13 +76,12 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - Three models and exports, in a cache with room for one expert, had turns of up to 18 s (seen). None failed or was wrong. In a repeat with turns of 14 s, no single download took over 0.7 s, so the time probably goes in the retries by which a chat and the exports share that room.
 - `import` of one file and `import --copy` of an identical second file leave the copies first in line for eviction, since only the same file is forgotten. The first file is still imported and has the weights, so nothing is lost unless it is deleted afterwards. To forget it too would lose them when the copies are evicted.
 - A mirror's `Retry-After` of over 8 s is not saved for later commands, and a mirror in the volunteer's own network is passed over without a word.
-- On a full disk, `pause` fails if no node is running, a chat takes 20 s to fail, and some errors lack the words of C7 (seen).
+- On a full disk, `pause` fails if no node is running, and a chat takes 20 s to fail (seen).
 - Another user's chat may evict the owner's unfinished slices. C4 lets those go first whenever room is needed, and no turn can use them, but I1 does not repeat that exception.
 - `service install` refuses weights that the user can read only through a group or an ACL, and checks nothing while a linked drive is unmounted. A confined service should not see a `--config` file that has been replaced.
 - Guests can still be shut out by a model that became whole with no mark of theirs, as when a fill ends after an upgrade.
 - A donor that is moved while its drive is full keeps its old path in `.donated`, and an earlier build's `leave` leaves that mark behind (both seen).
 - A chatter's first start syncs 16 times, one after another, before its first chunk. On a busy disk that took 10 s (seen). The spare files could be saved in the background.
-- Saved contexts are deleted only when a real model loads, so `--private` with no such chat leaves them.
 - A snapshot that the system does not show can still cost a cache 256 MB an hour.
 - A private machine's `pull` shows its sources what was missing.
 - After a plain `import`, a cache that is over its cap should evict dense weights that another model shares before that model's experts.
@@ -118,7 +116,7 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - A spelled `<think>` with a real `</think>` leaves the reasoning in the content (seen; the reference says so).
 - With a GPU or Apple's Accelerate, and for DeepSeek V4, a prompt's batches are still large, and computed one after another.
 - A chat cannot reuse a system prompt from another chat that is still running.
-- Gemma 4's and Mistral's markup was tested on their real templates, but with no trained model. Mistral Small 3.2's `[CALL_ID]` is not read.
+- Gemma 4's and Mistral's markup was tested on their real templates, but with no trained model.
 - Gemma 4's template takes time with the square of the messages: 2 to 3 s for 500 calls (seen). A few thousand would pass the limit of 10 s.
 - The newest node-llama-cpp, 3.22.3, has no `qwen4moe`.
 - While a model unloads to make room for another, `ps` and new chats wait, for up to 5 s.
@@ -138,7 +136,6 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - `share` waits out the hub's limit silently while it looks a name up (`publish` says so).
 - A tracker that lacks many manifests asks for one every 500 ms. With 49 missing, the first chat took 19 s (seen).
 - Behind `HTTP_PROXY`, a plain HTTP origin is asked for by IP address. A proxy that takes the host from the request line, as HTTP says it must, then misses a name-based site (seen with a stand-in).
-- Outbidding has been measured only on a fifth of `launch-night`. Run the whole with `schedule.OutbidS=1000` too, and remove the rule if that wins ([going-rate](going-rate.md)).
 - Placement and the simulation judge whether two nodes can meet by IPv4 alone.
 - [A LAN with public IPv4 addresses is not searched](lan-members.md), and a node that has reached `monthly-cap` stops its LAN traffic too.
 - `TestWeightsMoveToALaneUnderTheGovernor` timed out on cores that were many times overloaded (seen).

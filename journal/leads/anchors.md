@@ -21,5 +21,4 @@ Tested from fb74563a to bccccaf7. Each case below ran once. On cd764460, only th
 - With the seed dead, `--force` usually took 11 s for 110 slices.
 - From reading: a tracker's `Keepers` may leave out a suspect, so `--force` could take its slices for last copies and delete true ones in their place.
 - From reading: no test bounds how long shedding takes beside hundreds of importers, each of which costs a failed round.
-- From reading: `pull` no longer clears `committer.failure`, so a later `Store.Sync`, as in `rm` of a replaced version, may report an old error.
 - Not tried: `leave` with an import of a web model, the declining of orders under faults, and root's move.

@@ -5,7 +5,6 @@ Templates and vocabularies are those in `models/` of the pinned llama.cpp's sour
 ## Leads, with no script
 
 - The templates of Hermes 2 Pro and Hermes 3 drop the words beside an earlier call, and Firefunction's is never shown the tools (by rendering alone; B20).
-- Mistral Small 3.2's template refuses every history with a call, because of Kestrel's own ids (by rendering alone).
 - With Phi-3's vocabulary, a message with `<s>` is one token longer than Python's prompt (seen). That is probably the intended quoting.
 - In the terminal, Alt-Enter puts `^[` in the message, and Esc swallows the next letter or runs it as a command (seen once).
 - Not tried: a mock hub, `import --copy`, split models in a scan, Python's client packages, Vercel AI and LangChain, and a reference for hybrid models. The hub's and import's code were read.

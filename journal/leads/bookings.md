@@ -15,4 +15,4 @@
 - One roomy donor with a slow downlink holds up a new version's third copies, although retired room is on offer: under 300 of 1,602 in a minute, on all three builds. Four or five slices had no copy at all for that minute, on this build and 82c33128.
 - A web server that sends a retired version wrong for good costs each withholding donor up to 1.4 GB a day for each version.
 - Two roomy donors that are told to evict one slice at once were not tried.
-- tracker.md's bound on repair does not mention a tracker that orders nothing, and D6 does not say that a retired model's room no longer counts for spare copies.
+- D6 does not say that a retired model's room no longer counts for spare copies.

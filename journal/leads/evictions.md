@@ -10,7 +10,6 @@ Tested on 58557134 and cb73a6d8, which do not differ in these parts.
 
 ## Leads
 
-- Four that are forced at one moment lose a few: see force-deletes-what-it-has-just-proved. From reading, `Place` adds to that. It puts a slice with three other holders, all of lower rank, before one with two of higher rank, so every holder may choose it.
 - While refused evictions are ordered again and again, the lack in `status` alternates between its size and zero, since `OutOfRoom` needs a moment with no task. That was seen beside full mirrors and beside old witnesses.
 - With `--unpaced`, a swarm with no orders and no shortfall was not `at_rest` for 40 to 60 s, in 3 runs. In the one that was looked at, a slice had a fifth copy, probably the trial of a small, full mirror of another model.
 - From reading: `unprovedOnWeb` gives up on a server if any wanted slice is not of its model, so two servers that have the slices between them no longer let an importer leave.

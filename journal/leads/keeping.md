@@ -15,7 +15,6 @@
 
 ## Only reasoned
 
-- With no tracker, `config disk --force` should count the phantom donor of leave-takes-a-new-seed-for-a-donor.
 - A leaving donor's `disk` is unlimited, and its mirror stops only by its standing. If the first check of its disk ends before `RefuseOrders`, it should fetch with no cap while imports are read.
 - Any `--private` command leaves `chatter/private` until the next public chatter starts, even if it fetched nothing. A donor then serves no import, and `leave` hands none on.
 - `findDonor` lets `leave` stop a paused donor that has only imports. If a flag paused it, the hand-over then uses the network.

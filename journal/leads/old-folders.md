@@ -33,7 +33,6 @@ Each case ran once from each of the three builds, or from the two later ones whe
 
 - If 55b2be3's seed key is lost before the first start of a later build, the catalogue still lists two seeds a minute after that start (seen once). The likely cause is that such a folder has no `last-seed`. Chats and `/healthz` were fine.
 - `doctor` said nothing of an old `host` that was running (twice). All the builds called themselves `(devel)`, so this says nothing about releases.
-- `publish URL` now refuses a private address if any tracker is public. That is among the fixes, but has no row in the table of upgrade steps (from reading).
 
 ## Not tried
 

@@ -100,7 +100,7 @@ These held in one or two runs each:
 
 - **Any old disk used to excuse a conversation that changed version.** That hid the wrong answer of 9102, which now fails. Only a folder that comes from an empty one is excused.
 - **`replaced` and `withdrawn` used to pass for each other.** The 30 answers with the other word were right, and the checker's idea of a withdrawal was wrong. A first mend raised four false alarms in 9104, since publishing the withdrawn version again makes the earlier ones `replaced` again.
-- **The copy excused "too many open files"** while the load had taken a node's descriptors. E1 has no such exception, so these are alarms, under a name of their own: 30 in 9102 to 9105. Each error named its cause.
+- **The copy excused "too many open files"** while the load had taken a node's descriptors. E1 has no such exception, so these are alarms, under a name of their own: 30 in 9102 to 9105. Such a lack is now [waited out](../out-of-descriptors.md).
 
 ### A `leave` that kept 5.2 MB
 
@@ -132,7 +132,7 @@ They ran one at a time, once each, on five cores of a busy machine, at times bes
 - **Confirmed with no tracker (B11)** was the load's error. It noted two power cuts of the operator's machine, and then waited 9 and 44 s for the operator's commands, while that tracker went on answering. With the cuts at their real times the record passes. The load now waits first, and no storm has run since that change.
 - **Over `max-upload` (H1).** A donor capped at 1 Mbit/s sent up to 1.45 on the wire for 20 s. A separate measurement of 9105 found that a witness's proofs bypass the cap; these storms' packets were not captured.
   Four of the alarms in 9203 are one jump of `sent_bytes_total`, by 3.7 MB in 5 s while the wire carried 0.9 MB, as in 316. That is not explained.
-- **A move on a full disk.** `export --move` could not save a manifest, and said `no space left on device`, where C7 gives `no room on this disk`. The alarm stays.
+- **A move on a full disk.** `export --move` could not save a manifest, and said `no space left on device`, where C7 gives `no room on this disk`. Every command now has those words.
 - **The checker** caught 18 of 18 forgeries of 9202. On 9201 it had crashed at the eighth, whose forged line had no time.
 - **Lead.** In 9203 a turn took 163 s after the faults had ended. For 25 s its chatter stored under one slice a second, while its line received about 400 kB/s.
 - **Not judged:** A9, A10, B10, B17, B19 to B21, most of F and G, and all of I. No storm had liars, thefts, revocations, `discard` or `config disk --force`. Old disks were rare, so these storms say little about restores of chatters.

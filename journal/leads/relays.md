@@ -9,7 +9,7 @@ The only alarm of 613 was a 503 at the end (F11). The load does not publish agai
 
 ## The two alarms of 512
 
-- **The release is really lost.** See [catch-up-forgets-a-waiting-release](../bugs/catch-up-forgets-a-waiting-release.md).
+- **The release was really lost,** which has been fixed. See [catch-up-forgets-a-waiting-release](../bugs/catch-up-forgets-a-waiting-release.md).
 - **Weights keep to `max-upload`, but the wire carries more than H1's "few percent".** In the three windows that were 30 to 34% over on the wire, weights left at 120 to 127 kB/s under a cap of 125.
   The counter also jumped by 10 MB in 10 s, just after an `import` on that machine, while the wire carried under 2 MB. So those bytes never left it; its own chatter presumably took them.
   With no fault, a seed and a tracker that served eight pulls sent 8% more than a cap of 4 Mbit/s, 19% more at 1 Mbit/s and 32% more at 400 kbit/s. That is about the same at b264c072. The excess was not split into headers, control messages and repeats.
@@ -26,6 +26,5 @@ The only alarm of 613 was a 503 at the end (F11). The load does not publish agai
 
 ## Leads
 
-- A private chatter still says "the rest is downloaded while your connection is idle", although it now makes no fill. `mayFill` in cmd/kestrel/forecast.go ignores privacy.
 - With no tracker or seed, a private chatter cannot reach the only holder if that is behind its own router with no forwarded port (2 of 2, and at b264c072). stand-ins.md states the cause.
 - Not tried: the changes to `publish URL`, wide searches among stand-ins, and the privacy of a trimmed cache or an upgraded move.

@@ -4,7 +4,6 @@
 
 - A staged version is released while the seed is down, and a spare then runs `withdraw --staged`. The server's `catch-up` takes the release back, as documented, but no longer says so, apart from its list of changes. 5a54d35f does. The cause is `withUndoneReleases`.
 - With no tracker, `invite --revoke KEY` exits 1 for a donor that is revoked already and whose id the folder lacks. It advises starting `host` and trying again, although no tracker admits that donor now. A test used to require that such a repeat succeeds.
-- `TestADonorThatIsRevokedBesideAnEarlierBuildIsBannedToo` passes if `--leave-open` is ignored with no tracker, if a key that is not enrolled is refused too, or if the command fails when only some trackers are silent.
 - `TestASeedWhoseOwnCatalogueIsTheRivalIsSentTheTrackers` passed ten times in ten without the seed's wait for its folder.
 
 ## From reading only
