@@ -41,3 +41,9 @@ func ReadFile(path string) ([]byte, error) {
 func ReadDir(dir string) ([]os.DirEntry, error) {
 	return AwaitDescriptors(func() ([]os.DirEntry, error) { return os.ReadDir(dir) })
 }
+
+// Touch writes an empty file for its owner alone, with AwaitDescriptors. It syncs nothing.
+func Touch(path string) error {
+	_, err := AwaitDescriptors(func() (any, error) { return nil, os.WriteFile(path, nil, 0o600) })
+	return err
+}

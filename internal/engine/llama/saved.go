@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -26,7 +27,7 @@ func (e *Engine) SaveContexts(dir string, reserve Reserver) {
 
 // RemoveSavedContexts deletes the conversations with one model from a folder that was given to SaveContexts.
 func RemoveSavedContexts(dir string, m *manifest.Manifest) error {
-	entries, err := os.ReadDir(dir)
+	entries, err := durable.ReadDir(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

@@ -17,7 +17,9 @@ const drivePatience = 30 * time.Second
 
 // OnDrive returns the result of a call on a path, or an error that wraps ctxtime.ErrStalled if the path's drive does not answer.
 func OnDrive[T any](path string, call func(string) (T, error)) (T, error) {
-	result, err := ctxtime.Within(new(ctxtime.Guard), drivePatience, func() (T, error) { return call(path) })
+	result, err := durable.AwaitDescriptors(func() (T, error) {
+		return ctxtime.Within(new(ctxtime.Guard), drivePatience, func() (T, error) { return call(path) })
+	})
 	return result, naming(path, err)
 }
 

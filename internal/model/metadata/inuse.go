@@ -13,7 +13,7 @@ import (
 
 // MarkRemoved records that the user has removed a model's weights, so that InUse leaves it out.
 func (l *Store) MarkRemoved(m *manifest.Manifest) error {
-	return os.WriteFile(filepath.Join(l.folder.dir, removedFile(m.Hash())), nil, 0o600)
+	return durable.Touch(filepath.Join(l.folder.dir, removedFile(m.Hash())))
 }
 
 // MarkInUse undoes MarkRemoved for every version of a model, since the operator may list any of them again.

@@ -60,7 +60,7 @@ func (c *Chatter) bytesBeyondHeadroom() (int64, error) {
 func (c *Chatter) deleteUnwantedContexts() {
 	if c.savesContexts() {
 		c.trimContexts()
-	} else if err := os.RemoveAll(c.contextsDir()); err != nil {
+	} else if _, err := durable.AwaitDescriptors(func() (any, error) { return nil, os.RemoveAll(c.contextsDir()) }); err != nil {
 		c.cfg.Log.Warn("cannot delete the conversations that were saved with --saved-contexts", "error", err)
 	}
 }

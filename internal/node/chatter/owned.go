@@ -125,7 +125,7 @@ func (o *ownedModels) path(m *manifest.Manifest) string {
 }
 
 func (o *ownedModels) add(m *manifest.Manifest) {
-	_ = os.WriteFile(o.path(m), nil, 0o600) // If this fails, the next use of the model tries again.
+	_ = durable.Touch(o.path(m)) // If this fails, the next use of the model tries again.
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if !slices.ContainsFunc(o.models, isVersion(m)) {

@@ -81,7 +81,7 @@ func Find(nodeDir string, root catalog.Key) string {
 
 // version returns the version of the catalogue that is saved in a library, or zero if there is no intact one.
 func version(library string, root catalog.Key) uint64 {
-	envelope, _ := os.ReadFile(metadata.CatalogPath(library))
+	envelope, _ := durable.ReadFile(metadata.CatalogPath(library))
 	if c, err := catalog.Verify(envelope, root); err == nil {
 		return c.Version
 	}
@@ -111,7 +111,7 @@ func Manifests(nodeDir string, root catalog.Key) []*manifest.Manifest {
 // InUse returns what metadata.InUse does for every swarm of the node in nodeDir, except the one whose folder is given.
 // That may be empty.
 func InUse(nodeDir, exceptSwarmDir string) (manifests []*manifest.Manifest, _ error) {
-	entries, err := os.ReadDir(filepath.Join(nodeDir, swarmsDir))
+	entries, err := durable.ReadDir(filepath.Join(nodeDir, swarmsDir))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -137,7 +137,7 @@ func InUse(nodeDir, exceptSwarmDir string) (manifests []*manifest.Manifest, _ er
 // Swarms returns the root keys of the swarms that have files in nodeDir. Files whose swarm cannot be told are taken to be
 // the current swarm's.
 func Swarms(nodeDir string, current catalog.Key) (roots []catalog.Key) {
-	entries, _ := os.ReadDir(filepath.Join(nodeDir, swarmsDir)) // The folder is missing if the node has never run.
+	entries, _ := durable.ReadDir(filepath.Join(nodeDir, swarmsDir)) // The folder is missing if the node has never run.
 	for _, entry := range entries {
 		var root catalog.Key
 		if root.UnmarshalText([]byte(entry.Name())) == nil {
@@ -157,7 +157,7 @@ func flatOwner(nodeDir string, current catalog.Key) (owner catalog.Key, found bo
 	if !exists(library) {
 		return catalog.Key{}, false
 	}
-	envelope, _ := os.ReadFile(metadata.CatalogPath(library))
+	envelope, _ := durable.ReadFile(metadata.CatalogPath(library))
 	if c, err := catalog.Inspect(envelope); err == nil {
 		return c.Root, true
 	}
@@ -195,7 +195,7 @@ func move(from, to string, root catalog.Key) error {
 func merge(from, to string, root catalog.Key) error {
 	source, sourceErr := metadata.Open(from, catalog.Invite{Root: root})
 	target, targetErr := metadata.Open(to, catalog.Invite{Root: root})
-	files, listErr := os.ReadDir(from)
+	files, listErr := durable.ReadDir(from)
 	if err := errors.Join(sourceErr, targetErr, listErr); err != nil {
 		return err
 	}
