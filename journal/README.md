@@ -183,6 +183,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [outlasting-an-outage](outlasting-an-outage.md): A chat that a person watches outlasts an outage.
 - [preloading](preloading.md): Having a model before its release.
 - [sharing-after-a-chat](sharing-after-a-chat.md): Going on sharing after `kestrel run`.
+- [out-of-descriptors](out-of-descriptors.md): A node that has no file descriptors for a while.
 
 ## Engines
 
