@@ -142,7 +142,7 @@ func (f *Folder) RotateStolenKey() error {
 		d.undoUnreviewed()
 		if undone := without(changes(d.parent, d.Catalog), "- "+discardFact); len(undone) > 0 {
 			d.after = append(d.after, func() error {
-				f.warn(fmt.Errorf("it has undone what host took from the swarm after the restore; make again whichever of that was yours: %s", strings.Join(undone, "; ")))
+				f.warn(fmt.Errorf("it has undone what host took from the swarm; make again whichever of that was yours: %s", strings.Join(undone, "; ")))
 				return nil
 			})
 		}

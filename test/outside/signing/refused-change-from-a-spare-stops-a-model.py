@@ -13,6 +13,7 @@ from kits.signing import reply_of, small
 def scenario():
     v1, v2 = small("v1", 1), small("v2", 2)
     op = Host(v1).host("--new-swarm")
+    need(lambda: op.catalogue("tracker"), 60, "the tracker to get the catalogue")
     donor = Node("donor", op.invite).donate("50MB")
     spare = Node("spare")
     shutil.copytree(f"{op.dir}/operator", f"{spare.dir}/operator", ignore=shutil.ignore_patterns("*.tmp"))
