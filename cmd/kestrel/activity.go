@@ -21,7 +21,7 @@ type statusView struct {
 
 // askGifts returns what each enrolled donor gives, if the swarm is run from this data folder.
 func askGifts(ctx context.Context, env *environment, root catalog.Key, s *wire.Status) []node.Gift {
-	folder, c, err := operatorsCatalog(env)
+	folder, c, err := env.dir.OperatorsCatalog()
 	if isOperator := err == nil && c.Root == root; !isOperator || !s.Enrols {
 		return nil
 	}

@@ -26,11 +26,7 @@ type oldVersions struct {
 
 // adviseOnOldVersions returns what advise makes of the retired versions, if this data folder runs the swarm, and no discard holds.
 func adviseOnOldVersions(ctx context.Context, env *environment, root catalog.Key, advise func(oldVersions) string) string {
-	folder, err := env.dir.OpenOperator()
-	if err != nil {
-		return advise(oldVersions{})
-	}
-	c, err := folder.Catalog()
+	folder, c, err := env.dir.OperatorsCatalog()
 	if err != nil || c.Root != root || c.DiscardsRetired() {
 		return advise(oldVersions{})
 	}

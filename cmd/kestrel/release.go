@@ -55,7 +55,7 @@ donors, any member counts as one, so nobody has vouched for those copies. Keep t
 
 // findStaged returns the staged version of a model, provided that this folder could sign its release.
 func findStaged(env *environment, name string) (catalog.Model, error) {
-	folder, c, err := operatorsCatalog(env)
+	folder, c, err := env.dir.OperatorsCatalog()
 	if err != nil {
 		return catalog.Model{}, err
 	}
@@ -72,15 +72,6 @@ func findStaged(env *environment, name string) (catalog.Model, error) {
 	}
 	_, err = folder.Signer()
 	return m, errors.Join(err, env.checkOnline())
-}
-
-func operatorsCatalog(env *environment) (*publish.Folder, catalog.Catalog, error) {
-	folder, err := env.dir.OpenOperator()
-	if err != nil {
-		return nil, catalog.Catalog{}, err
-	}
-	c, err := folder.Catalog()
-	return folder, c, err
 }
 
 // releaseModel signs the release of a staged model, and tells the trackers.

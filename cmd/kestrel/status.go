@@ -91,11 +91,11 @@ func noteWebProblems(ctx context.Context, env *environment) {
 // addUnheardOf shows the versions that this folder has published, and that the tracker has not heard of, as having no
 // copies. The tracker would show an earlier version under the same name.
 func addUnheardOf(env *environment, invite catalog.Invite, s *wire.Status) {
-	folder, err := env.dir.OpenOperator()
+	folder, c, err := env.dir.OperatorsCatalog()
 	if err != nil {
 		return // Only the operator can know more than the tracker.
 	}
-	if c, err := folder.Catalog(); err == nil && c.Root == invite.Root && c.Version > s.CatalogVersion {
+	if c.Root == invite.Root && c.Version > s.CatalogVersion {
 		defer func() { s.Staged = stagedStatuses(s, c.Staged...) }()
 	}
 	for _, m := range folder.PublishedSince(invite.Root, s.CatalogVersion) {

@@ -36,6 +36,16 @@ func (d Dir) OpenOperator() (*publish.Folder, error) {
 	return folder, err
 }
 
+// OperatorsCatalog is like OpenOperator, and also returns the folder's catalogue. That is zero after an error.
+func (d Dir) OperatorsCatalog() (*publish.Folder, catalog.Catalog, error) {
+	folder, err := d.OpenOperator()
+	if err != nil {
+		return nil, catalog.Catalog{}, err
+	}
+	c, err := folder.Catalog()
+	return folder, c, err
+}
+
 // OpenOperatorWithSwarm opens the operator's folder for a command that changes the catalogue, and also returns what the
 // folder compares itself with. Each change is refused if a tracker that answers, or this machine's tracker or seed, has
 // seen changes that the folder lacks.
@@ -192,11 +202,7 @@ const advertisedSeedFile = "advertised-seed"
 
 // NoteOwnSwarm records which swarm is run from this folder, if any is, for after the operator's folder has been moved away.
 func (d Dir) NoteOwnSwarm() {
-	folder, err := d.OpenOperator()
-	if err != nil {
-		return
-	}
-	if c, err := folder.Catalog(); err == nil && c.Root != d.LastOwnSwarm() {
+	if _, c, err := d.OperatorsCatalog(); err == nil && c.Root != d.LastOwnSwarm() {
 		// Without the record, the seed's saved catalogue still shows the swarm.
 		_ = durable.WriteFile(d.path(lastSwarmFile), fmt.Appendf(nil, "%x", c.Root[:]), 0o600)
 	}

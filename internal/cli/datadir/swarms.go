@@ -39,11 +39,10 @@ func (d Dir) Invite(named string) (catalog.Invite, error) {
 
 // ownIfRevoked returns the operator's own invite in place of a revoked one to the swarm that is run from this folder.
 func (d Dir) ownIfRevoked(saved catalog.Invite) catalog.Invite {
-	folder, err := d.OpenOperator()
+	folder, c, err := d.OperatorsCatalog()
 	if err != nil {
 		return saved
 	}
-	c, _ := folder.Catalog() // It has just been read.
 	own, err := folder.Invite()
 	if err != nil || c.Root != saved.Root || c.Honours(saved.Ticket.Key()) || !c.Honours(own.Ticket.Key()) {
 		return saved

@@ -39,13 +39,12 @@ func (d Dir) OwnStatus(ctx context.Context, invite catalog.Invite) (*wire.Status
 	if _, denied := errors.AsType[*wire.Denied](refusal); !denied {
 		return status, refusal
 	}
-	folder, err := d.OpenOperator()
-	if err != nil {
+	folder, c, err := d.OperatorsCatalog()
+	if err != nil || c.Root != invite.Root {
 		return nil, refusal
 	}
-	c, _ := folder.Catalog() // It has just been read.
 	signer, err := folder.Signer()
-	if err != nil || c.Root != invite.Root {
+	if err != nil {
 		return nil, refusal
 	}
 	return node.Status(ctx, invite, signer)

@@ -39,24 +39,19 @@ func facts(c catalog.Catalog) (lines []string) {
 	for _, id := range c.Seeds {
 		say("seed %v at %q", id, c.SeedAddrs[id])
 	}
-	for _, m := range c.Models {
-		say("model %s@%.12s", m.Name, m.Manifest)
-		if m.URL != "" {
-			say("web address of %s: %s", m.Name, m.URL)
-		}
-		if m.About != (catalog.About{}) {
-			say("description of %s: %q, licence %q", m.Name, m.Description, m.License)
-		}
-	}
-	for _, m := range c.Staged {
-		say("staged model %s@%.12s", m.Name, m.Manifest)
-		if m.URL != "" {
-			say("web address of the staged %s: %s", m.Name, m.URL)
-		}
-		if m.About != (catalog.About{}) {
-			say("description of the staged %s: %q, licence %q", m.Name, m.Description, m.License)
+	sayModels := func(models []catalog.Model, kind, ofKind string) {
+		for _, m := range models {
+			say("%s %s@%.12s", kind, m.Name, m.Manifest)
+			if m.URL != "" {
+				say("web address %s %s: %s", ofKind, m.Name, m.URL)
+			}
+			if m.About != (catalog.About{}) {
+				say("description %s %s: %q, licence %q", ofKind, m.Name, m.Description, m.License)
+			}
 		}
 	}
+	sayModels(c.Models, "model", "of")
+	sayModels(c.Staged, "staged model", "of the staged")
 	for _, id := range c.BannedPeers {
 		say("ban of %v", id)
 	}
