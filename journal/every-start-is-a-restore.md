@@ -37,6 +37,8 @@ A folder that does look copied keeps the fourth rule, since it has the evidence.
 | goes on (before) | Newcomers got a withdrawn model. The donors that knew better refused the takeover, and so never talked to the new tracker. |
 | **stops, unless forced** | A swarm in which nobody answers has little to take over. After `--force`, a donor that refuses the catalogue tells the tracker that it names, which suspends the version and asks for `catch-up`. |
 
+Asking the donors for further donors was not built. Those that are online pass catalogues among themselves anyway, and one that is offline cannot be asked.
+
 Joining such a fork without the operator was not built. It would sign on the swarm's word, and the suspension already prevents the wrong answer.
 
 ## A theft while the server is off
@@ -50,6 +52,18 @@ It leaves the same bytes as a rollback: the swarm has changes under the operator
 | **takes them, and refuses to sign** | Chats and repair go on. The next change needs one `catch-up`, which asks nothing. | The operator is stopped, and told. |
 
 A restore from a backup is different, since the copied files show it, and the operator who made them expects changes. There commands only warn, so that `host` is enough. A thief's change from between the backup and that start then passes for the operator's own, until they look or run `rotate-key --stolen`. Refusing there too would be simpler by 40 lines, but would bring back a step after every restore.
+
+## Why the tests failed on a busy machine
+
+The tests of these commands once failed 9 times in 189, in their set-up, and their logs were not kept. Starving them shows one such failure: `join` waits a fixed time for a tracker, as `status` does, and gives up.
+
+| the tests' share of a core, with the race detector | failed |
+|---|---|
+| 20 tests at once on one core | 0 of 23 |
+| 3 at once, at `nice 19` beside a spinning process | 0 of 2 that ended |
+| 8 at once, at `nice 19` beside two; a swarm then takes two minutes to start | 1 of 2 that ended |
+
+So the limits stay. They are what a user waits for a dead tracker, and a machine that runs the whole suite is far from that load.
 
 ## The long walk
 

@@ -32,6 +32,10 @@ Only the last gives no wrong result. It was kept, since a program that runs `cat
 | `catch-up` takes the swarm's side, and replays the folder's commands on it. | It might save 400 of the join's 800 lines, and needs no precautions. But stored folders have no log, so the join would stay for them, and for a swarm that is itself split. |
 | `host` joins forks at once, so nobody needs rivals. | A second tracker, a theft and a join that needs the root key all last until the operator comes. |
 
+## Dead and repeated code
+
+A search by types, over the whole product at f0c5211a, looked for functions that nothing calls, fields that nothing reads, and options that nothing sets. Of its 258 rows, nearly all were llama.cpp's structures, keys of maps, fields of JSON or templates, and methods that a library calls. The rest, under 100 lines, serve the lab or the tests, such as `Folder.Slice` and `Folder.Add`. A second reading of `publish`, `metadata`, `catalog` and `hosting` found 26 lines to merge. What mentions an earlier version there reads stored catalogues or folders, and so stays.
+
 ## What stands in the way
 
 About half of `internal/model` is GGUF, manifests, hashing and a node's library, which have no special cases to lose. The rest follows from two promises: a stale folder may sign while no tracker answers, and a replacement may be signed while no seed runs. Giving up the second would remove the first row. Giving up the first would remove no row, since a snapshot can still fork.
