@@ -18,6 +18,10 @@ const (
 	// refuses none of the usual few, and a waiting crowd always shrinks.
 	minHandshakesPerS  = 8
 	minHandshakesBurst = 25
+	// reservedHandshakes more may be saved up. They are kept from subnets that have fewConns connections or more,
+	// or else one such subnet could take them all.
+	reservedHandshakes = 10
+	fewConns           = 8
 
 	// maxRunnable is how many goroutines may wait for each core before the Host counts as busy. Counting handshakes
 	// in progress instead would let a few addresses shut everybody out by stalling theirs.
@@ -52,7 +56,7 @@ type loadShedder struct {
 func newLoadShedder(cores int) *loadShedder {
 	perS := handshakesPerCoreS * cores
 	return &loadShedder{
-		assured: rate.NewLimiter(minHandshakesPerS, minHandshakesBurst),
+		assured: rate.NewLimiter(minHandshakesPerS, minHandshakesBurst+reservedHandshakes),
 		further: rate.NewLimiter(rate.Limit(perS), perS/10),
 		backlog: func() time.Duration { return 0 },
 		countRunnablePerCore: func() int {
@@ -63,12 +67,13 @@ func newLoadShedder(cores int) *loadShedder {
 	}
 }
 
-// allows reports whether one more handshake may begin now, and counts it.
-func (s *loadShedder) allows(now time.Time) bool {
+// allows reports whether one more handshake may begin now, from a subnet that has some connections, and counts it.
+func (s *loadShedder) allows(now time.Time, subnetConns int) bool {
 	// A few handshakes a second are allowed under any load. That allowance is used last, so that steady traffic
 	// leaves some of it for a busy moment.
 	hasSpareCapacity := !s.busy(now) && s.further.AllowN(now, 1)
-	if hasSpareCapacity || s.assured.AllowN(now, 1) {
+	isReserved := subnetConns >= fewConns && s.assured.TokensAt(now) < reservedHandshakes+1
+	if hasSpareCapacity || (!isReserved && s.assured.AllowN(now, 1)) {
 		return true
 	}
 	s.shed++

@@ -73,7 +73,7 @@ func TestABusyMomentRefusesNoneOfTheUsualHandshakes(t *testing.T) {
 			backlog = 2 * maxBacklog
 		}
 		now = now.Add(time.Second / usualPerS)
-		if !s.allows(now) {
+		if !s.allows(now, 0) {
 			t.Fatalf("handshake %d was refused, with a backlog of %v", i, backlog)
 		}
 	}
@@ -124,4 +124,27 @@ func TestASwampedTrackerKeepsItsHandshakesForNewcomers(t *testing.T) {
 	if _, ok := a.Admit(member, true); !ok {
 		t.Error("a peer could not move to TCP once the tracker had caught up")
 	}
+}
+
+func TestAFewSubnetsCannotTakeABusyTrackersLastHandshakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(trackerConns, 1, trackerShare)
+		a.alwaysPaced = true
+		a.shedder.countRunnablePerCore = func() int { return maxRunnable + 1 }
+		crowded := 0
+		for i := range 1000 {
+			time.Sleep(10 * time.Millisecond)
+			if _, ok := a.Admit(netip.AddrFrom4([4]byte{203, 0, byte(i % 4), byte(i / 4)}), false); ok && i >= 500 {
+				crowded++
+			}
+			if i >= 500 && i%50 == 1 {
+				if _, ok := a.Admit(netip.AddrFrom4([4]byte{198, 18, byte(i / 50), 1}), false); !ok {
+					t.Fatalf("a newcomer was turned away after %d others", i)
+				}
+			}
+		}
+		if crowded == 0 {
+			t.Error("nobody from the crowded subnets got in")
+		}
+	})
 }
