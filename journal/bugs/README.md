@@ -11,6 +11,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [9.14-gpu-guard-not-run-again](9.14-gpu-guard-not-run-again.md): The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU.
 - [9.24-pull-hung-once](9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
 - [donor-moved-before-the-upgrade-stays-idle](donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
+- [long-lack-of-descriptors-fails-a-chat](long-lack-of-descriptors-fails-a-chat.md): A lack of file descriptors that lasts over a minute fails a chat.
 - [new-swarm-never-evicts-inherited-copies](new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [refused-change-from-a-spare-stops-a-model](refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model until `catch-up`.
 - [refused-change-stops-a-model-at-the-second-tracker](refused-change-stops-a-model-at-the-second-tracker.md): A change that the swarm has refused stops a model at the second tracker.
