@@ -43,11 +43,11 @@ func lookAtChatter(ctx context.Context, env *environment, use func(control.Chatt
 // useChatter is like withChatter. If shareable is true, other commands may use the chatter that this one starts.
 // That suits a command that stays open, such as a conversation.
 func useChatter(ctx context.Context, env *environment, shareable bool, use func(control.Chatter) error) (err error) {
-	control.AwaitAnswer(ctx, string(env.dir), func() { env.note("Waiting for the kestrel that is running on this data folder to answer.") })
 	if _, err := volunteer.EndLingering(ctx, env.dir); err != nil {
 		return err
 	}
-	if running, ok := control.Find(ctx, string(env.dir)); ok {
+	slow := func() { env.note("Waiting for the kestrel that is running on this data folder to answer.") }
+	if running, ok := control.FindPatiently(ctx, string(env.dir), slow); ok {
 		if err := checkRunning(ctx, env, running); err != nil {
 			return err
 		}

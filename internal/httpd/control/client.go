@@ -41,13 +41,15 @@ func FindProcess(ctx context.Context, dataDir string) (*Client, bool) {
 	return findWithin(ctx, dataDir, pingTimeout)
 }
 
-// AwaitAnswer waits while the process that has dataDir leaves calls unanswered, as it does when it has no file descriptor for them.
-// It calls slow if that takes longer than Find would wait.
-func AwaitAnswer(ctx context.Context, dataDir string, slow func()) {
-	defer time.AfterFunc(pingTimeout, slow).Stop()
-	if node.InUse(dataDir) {
-		findWithin(ctx, dataDir, durable.DescriptorPatience)
+// FindPatiently is like Find, but waits while the process that has dataDir leaves the call unanswered, as it does when it has no
+// file descriptor for it. It calls slow once Find would have given up.
+func FindPatiently(ctx context.Context, dataDir string, slow func()) (*Client, bool) {
+	if !node.InUse(dataDir) {
+		return Find(ctx, dataDir)
 	}
+	defer time.AfterFunc(pingTimeout, slow).Stop()
+	c, ok := findWithin(ctx, dataDir, durable.DescriptorPatience)
+	return c, ok && !c.at.NoChatter
 }
 
 func findWithin(ctx context.Context, dataDir string, timeout time.Duration) (*Client, bool) {
