@@ -17,6 +17,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // TestTrainedModels publishes a mixture of experts, an embedding model, a reranker and a model that sees, all trained by others. It compares
@@ -40,7 +41,16 @@ func TestTrainedModels(t *testing.T) {
 	const question = "Why do kestrels hover?"
 	want := chatter.run("run", "--file", filepath.Join(dir, "granite.gguf"), "--max-tokens", "24", question)
 	serve := chatter.daemon("serve")
-	if got := chatter.run("run", "--max-tokens", "24", "granite", question); got != want {
+	chat := chatter.begin("run", "--max-tokens", "24", "granite", question)
+	// Under the race detector, a busy machine can take longer than hang to move 1.3 GB. A chat hangs only if it gets no further.
+	for most := 0; !chat.hasExited(); {
+		eventually(t, "the chat gains a slice, or ends", func() bool {
+			before := most
+			most = max(most, len(chatter.slices(wire.Chatter)))
+			return most > before || chat.hasExited()
+		})
+	}
+	if got := chat.succeed(); got != want {
 		t.Errorf("the swarm's reply is %q, and the file's %q", got, want)
 	}
 
