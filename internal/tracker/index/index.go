@@ -26,6 +26,8 @@ type Index struct {
 	OutOfRoom bool
 	// TrustsDonors means that the operator answers for the counted donors, so that they can be anchors. The planner sets it.
 	TrustsDonors bool
+	// Tried holds the donors that have been given a trial and are not established yet. It outlasts their sessions.
+	Tried map[wire.PeerID]bool
 
 	rng *rand.Rand
 
@@ -58,8 +60,6 @@ type Index struct {
 
 	// absences holds the established donors that have gone lately.
 	absences map[wire.PeerID]*absence
-	// tried holds the donors that have been given a trial and are not established yet. It outlasts their sessions.
-	tried map[wire.PeerID]bool
 
 	tasks int
 
@@ -79,7 +79,7 @@ func New(rng *rand.Rand) *Index {
 		peers:         make(map[wire.PeerID]*Peer),
 		inviteHolders: make(map[Invite]*Peer),
 		absences:      make(map[wire.PeerID]*absence),
-		tried:         make(map[wire.PeerID]bool),
+		Tried:         make(map[wire.PeerID]bool),
 		counted:       newPool(countedPool),
 		uncounted:     newPool(uncountedPool),
 		subnets:       make(subnetTable),

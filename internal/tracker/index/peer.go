@@ -246,20 +246,9 @@ func (x *Index) SetProbation(p *Peer, probation bool) {
 	p.probation = probation
 	p.delivered = false
 	if !probation {
-		delete(x.tried, p.ID)
+		delete(x.Tried, p.ID)
 	}
 	x.recount(p)
-}
-
-// WasTried reports whether p, a donor on probation, has been given a trial, in this session or an earlier one.
-func (x *Index) WasTried(p *Peer) bool { return x.tried[p.ID] }
-
-func (x *Index) noteTrial(p *Peer) {
-	const maxTried = 1 << 14 // Identities are free. To be forgotten costs a donor only time.
-	if len(x.tried) >= maxTried {
-		clear(x.tried)
-	}
-	x.tried[p.ID] = true
 }
 
 // SetQuiet says that p is late with its heartbeat. Until its next report its

@@ -130,7 +130,11 @@ func (x *Index) Begin(task Task, now time.Time) {
 	}
 	t.Donor.tasks = append(t.Donor.tasks, t)
 	if t.Trial {
-		x.noteTrial(t.Donor)
+		const maxTried = 1 << 14 // Identities are free. To be forgotten costs a donor only time.
+		if len(x.Tried) >= maxTried {
+			clear(x.Tried)
+		}
+		x.Tried[t.Donor.ID] = true
 	} else {
 		t.Slice.tasks = append(t.Slice.tasks, t)
 	}

@@ -67,7 +67,7 @@ func (r *round) awaitingTrial(heeds func(*index.Peer) bool) []*index.Peer {
 		busy := slices.ContainsFunc(p.Tasks(), func(t *index.Task) bool { return !t.Overdue })
 		onTrial := p.OnProbation() && p.Active() && heeds(p)
 		mustWait := p.Delivered() || busy || len(p.Tasks()) > maxOverdueTrials || r.now.Sub(p.FailedAt()) < restAfterFailure
-		canBeTried := p.Claims() < r.catalog.slices || r.x.WasTried(p)
+		canBeTried := p.Claims() < r.catalog.slices || r.x.Tried[p.ID]
 		switch {
 		case !onTrial:
 		case mustWait:
