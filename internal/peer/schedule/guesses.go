@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// tiersPerUnit is how finely guesses are ranked by their worth, and tiers is how many ranks there are.
+	// tiersPerUnit is how finely guesses are ranked by their worth, and tiers is how many ranks fit in filledTiers.
 	// The first is for slices that are worth nothing to a turn, and the last has no upper bound.
 	tiersPerUnit = 10
-	tiers        = 3*tiersPerUnit + 2
+	tiers        = 32
 )
 
 // guesses holds the slices of one model that may be fetched on a guess, and what each was worth at the last appraisal.

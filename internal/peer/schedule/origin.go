@@ -24,10 +24,6 @@ const (
 	NoOrigin
 )
 
-// extraPatience is how long a donor that is fetching an extra copy waits for volunteers before it turns to a seed, as a multiple of
-// StalledS.
-const extraPatience = 10
-
 // originPolicy decides when a model's seed or web server may be asked for a slice, instead of a volunteer.
 type originPolicy struct{ download *downloader }
 
@@ -69,7 +65,7 @@ func (o originPolicy) hasOnlyOrigin(w *want) bool {
 func (o originPolicy) usesSeed(w *want, uplink float64) bool {
 	d := o.download
 	idleS := w.idleS(d.now)
-	waitedEnough := w.class != wire.ClassExtra || idleS > extraPatience*d.StalledS
+	waitedEnough := w.class != wire.ClassExtra || idleS > abandonS
 	inBackground := w.hasCaller() && !w.awaited()
 	awaitsFirstLookup := w.search.lookups == 0 && idleS < firstRetryS
 	holdersExpected := inBackground && awaitsFirstLookup && w.model.copies[w.ref.Index] > 0

@@ -11,9 +11,6 @@ import (
 // than one copy. Requesters hear of each other's chunks too late to keep from asking for the same ones. So the holder of a scarce
 // slice remembers which chunks it has passed to a fast uplink, and sends the others first. See journal/second-copies.md.
 
-// passedMemoryS is how long a node remembers that, after it last sent part of the slice.
-const passedMemoryS = 30.0
-
 // passRecord says which chunks of a scarce slice have been sent to fast uplinks.
 type passRecord struct {
 	once, twice manifest.ChunkSet
@@ -23,7 +20,7 @@ type passRecord struct {
 type passRecords map[manifest.Ref]passRecord
 
 func (r passRecords) expire(now instant) {
-	maps.DeleteFunc(r, func(_ manifest.Ref, record passRecord) bool { return now.since(record.at) > passedMemoryS })
+	maps.DeleteFunc(r, func(_ manifest.Ref, record passRecord) bool { return now.since(record.at) > evidenceS })
 }
 
 // ampleRate returns the uplink that the other holders of some chunks need, for this node to be no longer their main source.

@@ -16,6 +16,10 @@ const (
 	momentS = 0.15
 )
 
+// evidenceS is how long what a neighbour did says something about it: that other chats need it, that it has chunks to pass on,
+// or that its connection is worth keeping.
+const evidenceS = 30.0
+
 // rateMeter measures a rate as an exponential moving average, with the time constant spanS.
 type rateMeter struct {
 	spanS float64

@@ -98,7 +98,7 @@ func (l *slowLink) bound(guess float64) float64 {
 
 // isSending reports whether a neighbour is in the middle of a message that is slow to arrive.
 func (l *slowLink) isSending(n *neighbour) bool {
-	return l.now.since(n.arrivingAt) < 2*l.StalledS
+	return l.now.since(n.arrivingAt) < goodChunkS
 }
 
 // fits returns how many sources can share the link, if each is to deliver a chunk within some time.

@@ -19,11 +19,9 @@ const (
 	// priorS is the weight that a source's expected rate has in the measurement of its real rate. Measuring starts as if the
 	// expected rate had been seen for this many seconds.
 	priorS = 0.05
-	// receiptDelayS is how long an acknowledgement of chunks may wait for a new request to carry it. That leaves time for a tick
-	// and a slow round trip before the uploader stops sending (unackedS).
-	receiptDelayS = unackedS / 3
-	// receiptChunks is how many chunks may wait like that, since the uploader also stops at maxUnacked.
-	receiptChunks = maxUnacked / 4
+	// An acknowledgement of chunks may wait for a new request to carry it, up to receiptShare of the limits at which the uploader
+	// stops sending (unackedS and maxUnacked). That leaves time for a tick and a slow round trip.
+	receiptShare = 0.25
 )
 
 // source is the state that this node keeps about downloading from one neighbour.
@@ -151,6 +149,9 @@ func (n *neighbour) owingS(now instant) float64 {
 	return max(0, now.since(n.owedSince))
 }
 
+// keepsAsksWaiting reports whether a source has lately served other peers first for long enough to make this node's chunks late.
+func (n *neighbour) keepsAsksWaiting() bool { return n.yieldedS > slackS }
+
 // ahead returns how many bytes a source must send before it gets to a new ask of the given class.
 func (n *neighbour) ahead(class wire.Class) (bytes float64) {
 	for _, a := range n.asks {
@@ -247,8 +248,8 @@ func smooth(average, sample float64) float64 { return average + (sample-average)
 // receiptDue reports whether a source must be sent a Request only to acknowledge its chunks. Every Request acknowledges them,
 // so an empty one is needed only if the source has more to send, and would soon stop for lack of an acknowledgement.
 func (n *neighbour) receiptDue(now instant) bool {
-	waitedLong := n.unackedSince != 0 && now.since(n.unackedSince) >= receiptDelayS
-	piledUp := n.receivedChunks-n.ackedChunks >= receiptChunks
+	waitedLong := n.unackedSince != 0 && now.since(n.unackedSince) >= receiptShare*unackedS
+	piledUp := n.receivedChunks-n.ackedChunks >= receiptShare*maxUnacked
 	return (waitedLong || piledUp) && n.pendingBytes > 0
 }
 

@@ -10,9 +10,6 @@ import "github.com/kestrel-commons/kestrel/internal/wire"
 // The price is the wait that the ask is expected to cause: to this node's own chat, whose chunks share the downlink with it,
 // and to other chats that need the same source. journal/guessing.md has the trials.
 
-// evidenceS is how long a sign that other chats need a source is believed.
-const evidenceS = 30
-
 // worth returns the worth of asking for some bytes that are expected to save the chat savedS.
 func (l *downlink) worth(savedS, bytes float64) float64 { return savedS * l.capacity() / bytes }
 
@@ -71,6 +68,6 @@ func (p *prefetcher) isSpare(n *neighbour) bool {
 	lately := func(at instant) bool { return p.now.since(at) < evidenceS }
 	claimed := n.isOrigin() && lately(p.rivalSeenAt)
 	loaded := n.load > p.SpareLoad && lately(p.download.progressAt[wire.ClassDemand])
-	contended := n.yieldedS > p.SpareHeldS && lately(n.deliveredAt)
+	contended := n.keepsAsksWaiting() && lately(n.deliveredAt)
 	return !claimed && !loaded && !contended
 }
