@@ -74,6 +74,8 @@ The step from [0.57 and 0.63](where-the-time-goes.md#on-kernel-links) is not a p
 
 ## What stands in the way
 
+[A later account](feeding-idle-uplinks.md) divides the uplinks more finely, and mends the fast ones that had little to offer.
+
 The worst five turns are now within 1.2 s of the worst, so ordering has little left to give. The level is 42 and 55, where a perfect swarm has 17 and 28.
 It is the bytes that the peak lacks, over the downlinks that wait, so each point of the uplinks' efficiency is worth about a second. In seed 174, from 160 to 220 s:
 
