@@ -55,8 +55,11 @@ func (h Home) GivenAddress(folder *publish.Folder, flag string) (string, error) 
 	return trackers[own].Addrs[0], nil
 }
 
-// trackers returns the swarm's trackers, and the index of the one on this machine.
+// trackers returns the swarm's trackers, and the index of the one on this machine. The folder is nil if there is no swarm yet.
 func (h Home) trackers(folder *publish.Folder) (trackers []wire.Peer, own int, _ error) {
+	if folder == nil {
+		return nil, 0, publish.ErrNoSwarm
+	}
 	c, err := folder.Catalog()
 	if err != nil {
 		return nil, 0, err
@@ -137,12 +140,9 @@ func (h Home) linkMarkPath() string { return filepath.Join(string(h.Dir), "share
 // PublicPorts returns the ports at which the catalogue lists this machine's tracker and seed, if that is at a public
 // address. Otherwise it returns zeros.
 func (h Home) PublicPorts(folder *publish.Folder) (tracker, seed uint16) {
-	if folder == nil {
-		return 0, 0
-	}
 	trackers, own, err := h.trackers(folder)
 	if err != nil {
-		return 0, 0 // SignAddress reports the error.
+		return 0, 0 // SignAddress makes the swarm, or reports the error.
 	}
 	if listed, _ := netip.ParseAddrPort(trackers[own].Addrs[0]); !network.IsPublic(listed.Addr()) {
 		return 0, 0
@@ -154,9 +154,6 @@ func (h Home) PublicPorts(folder *publish.Folder) (tracker, seed uint16) {
 // SeedPortAt returns the port at which the catalogue lists this machine's seed, if it lists the tracker at addr. Otherwise it
 // returns zero.
 func (h Home) SeedPortAt(folder *publish.Folder, addr string) uint16 {
-	if folder == nil {
-		return 0
-	}
 	trackers, own, err := h.trackers(folder)
 	if err != nil || trackers[own].Addrs[0] != addr {
 		return 0 // SignAddress reports any error.
@@ -168,12 +165,12 @@ func (h Home) SeedPortAt(folder *publish.Folder, addr string) uint16 {
 // KeepIfUnsure returns the site that the catalogue gives in place of a discovered one that is only a guess. After a power
 // cut this machine may start before its router, and the swarm has not moved because of that.
 func (h Home) KeepIfUnsure(folder *publish.Folder, site outside.Site) outside.Site {
-	if folder == nil || !site.Guessed {
+	if !site.Guessed {
 		return site
 	}
 	trackers, own, err := h.trackers(folder)
 	if err != nil {
-		return site // SignAddress reports the error.
+		return site // SignAddress makes the swarm, or reports the error.
 	}
 	listed, _ := netip.ParseAddrPort(trackers[own].Addrs[0]) // A name gives the zero value.
 	guessed, _ := netip.ParseAddrPort(site.Tracker)

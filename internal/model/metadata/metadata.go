@@ -161,27 +161,21 @@ func (l *Store) Add(raw []byte) (*manifest.Manifest, error) {
 	return m, l.replace(next)
 }
 
-// RewriteIfDamaged writes the catalogue and the manifest m to disk again if their files are damaged
-// or missing. A model's slices are useless without those two files, and after a restart there may
+// RewriteIfDamaged writes the catalogue and some manifests to disk again if their files are damaged
+// or missing. A model's slices are useless without those files, and after a restart there may
 // be no peer to fetch them from.
-func (l *Store) RewriteIfDamaged(m *manifest.Manifest) error {
+func (l *Store) RewriteIfDamaged(manifests ...*manifest.Manifest) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := l.current.Load()
-	l.folder.markDamaged(s, m)
-	return l.folder.save(s)
-}
-
-// RewriteAllDamaged is like RewriteIfDamaged, for every manifest.
-func (l *Store) RewriteAllDamaged() error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	s := l.current.Load()
-	for _, m := range s.all() {
+	for _, m := range manifests {
 		l.folder.markDamaged(s, m)
 	}
 	return l.folder.save(s)
 }
+
+// RewriteAllDamaged is like RewriteIfDamaged, for every manifest.
+func (l *Store) RewriteAllDamaged() error { return l.RewriteIfDamaged(l.All()...) }
 
 // next returns the state that follows s when c is the catalogue, with those of the added manifests that c lists.
 // Every other manifest that was listed becomes retired.
@@ -304,11 +298,8 @@ func (l *Store) Seeds() []wire.Peer {
 // FollowInvite has the Store use the epoch, trackers and seeds of a newer invite to its swarm, as if it
 // had been opened with that.
 func (l *Store) FollowInvite(invite catalog.Invite) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	l.newest.Store(&invite)
-	s := *l.current.Load()
-	_ = l.replace(&s) // This only tells the watchers, and adds nothing that needs saving.
+	l.tellWatchers()
 }
 
 // UpdateInvite returns invite with its trackers replaced by those in the catalogue that is saved in
