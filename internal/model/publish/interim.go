@@ -27,7 +27,7 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 		if !d.parent.DescendsFrom(theirs.Stamp()) || theirs.LacksTheftOf(d.Charter) || f.permit(d.parent) != nil {
 			return errUnchanged
 		}
-		unannounced := f.neverAnnounced(d.parent, latestAgreed(copies, d.parent) == theirs.Version)
+		unannounced := f.neverAnnounced(d.parent, f.notes.own(), latestAgreed(copies, d.parent) == theirs.Version)
 		interim := d.Catalog
 		interim.Models = slices.Clone(d.Models)
 		interim.HeldBackNames = make(map[manifest.Hash]string)

@@ -62,11 +62,11 @@ func (n provenanceNotes) saved() (p provenance, readable bool) {
 
 // MayBeOld reports whether the folder has been restored or copied, and has not made a change since with a tracker's word
 // that it is current.
-func (f *Folder) MayBeOld() bool { return f.notes.own().Unconfirmed }
+func (f *Folder) MayBeOld() bool { return settledProvenance(f).Unconfirmed }
 
 // JustRestored reports whether the folder may be old, and has yet to hear from the swarm. See NoteHeard.
 func JustRestored(f *Folder) bool {
-	own := f.notes.own()
+	own := settledProvenance(f)
 	return own.Unconfirmed && !own.Heard
 }
 
@@ -78,6 +78,19 @@ func NoteHeard(f *Folder) error {
 		f.notes.noteSaved(d.provenance())
 		return errUnchanged
 	})
+}
+
+// settledProvenance is own, for a caller that does not hold the folder's lock. While a command has saved the catalogue but not
+// yet its provenance, the folder looks restored, so that answer is asked for again once the command has finished.
+func settledProvenance(f *Folder) provenance {
+	p := f.notes.own()
+	if p.Unconfirmed {
+		_ = f.locked(func() error { // The first answer stands in a folder that can only be read.
+			p = f.notes.own()
+			return nil
+		})
+	}
+	return p
 }
 
 // own returns what the folder itself has noted, and not what came with a backup.

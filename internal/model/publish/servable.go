@@ -29,7 +29,7 @@ type announcements string
 // version's files.
 func (f *Folder) Servable(s Snapshot, seed wire.PeerID, hasFiles func(manifest.Hash) bool) (envelope []byte, waiting error) {
 	var away []manifest.Hash
-	for _, m := range f.neverAnnounced(s.Catalog, false) {
+	for _, m := range f.neverAnnounced(s.Catalog, settledProvenance(f), false) {
 		if !s.canServe(m, hasFiles) {
 			away = append(away, m.Manifest)
 		}
@@ -68,9 +68,8 @@ func (f *Folder) NoteAnnounced(c catalog.Catalog) {
 // neverAnnounced returns the released models of c that the swarm cannot have had from this folder, or from another copy of it. Only
 // those may wait for the seed, since to hold back any other would undo a replacement. That no tracker at hand lists a version
 // rules another copy out only if that tracker is sure of its catalogue.
-func (f *Folder) neverAnnounced(c catalog.Catalog, trackerIsSure bool) []catalog.Model {
+func (f *Folder) neverAnnounced(c catalog.Catalog, own provenance, trackerIsSure bool) []catalog.Model {
 	announced := f.announced.list()
-	own := f.notes.own()
 	return slices.DeleteFunc(slices.Clone(c.Models), func(m catalog.Model) bool {
 		cameWithCopy := own.Unconfirmed && !slices.Contains(own.Released, m.Manifest)
 		return (cameWithCopy && !trackerIsSure) || slices.Contains(announced, m.Manifest)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -217,5 +218,29 @@ func TestANodeThatWasAwayTakesAnInterimCatalogueThatHoldsBackAReturnToItsVersion
 	envelope, heldBack, err := hearing(f, tracker).Interim()
 	if check(t, err); heldBack == nil || !must(catalog.Inspect(envelope)).Follows(away) {
 		t.Errorf("the node refuses the catalogue that holds back %v", heldBack)
+	}
+}
+
+func TestAReplacementStillWaitsWhileACommandIsSaving(t *testing.T) {
+	f := newPublicFolder(t)
+	var seed loneSeed
+	served := publishTiny(t, f, "m", 1)
+	seed.announce(f)
+	_, file := replaceWithFile(t, f)
+	check(t, os.Remove(file))
+
+	announced, mayBeOld := make(chan catalog.Catalog, 1), make(chan bool, 1)
+	check(t, f.locked(func() error {
+		// A command saves its note after the catalogue, and empties the file first.
+		own := f.notes.own()
+		defer f.notes.noteSaved(own)
+		err := os.Truncate(f.notes.path, 0)
+		go func() { announced <- seed.announce(f) }()
+		go func() { mayBeOld <- f.MayBeOld() }()
+		time.Sleep(50 * time.Millisecond) // A reader that comes later than this only makes the test easier to pass.
+		return err
+	}))
+	if c, old := <-announced, <-mayBeOld; versionOf(c, "m") != served || old {
+		t.Errorf("the seed announces %q, and takes the folder for a restored one: %v", facts(c), old)
 	}
 }
