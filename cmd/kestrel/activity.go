@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/units"
@@ -21,7 +22,7 @@ type statusView struct {
 
 // askGifts returns what each enrolled donor gives, if the swarm is run from this data folder.
 func askGifts(ctx context.Context, env *environment, root catalog.Key, s *wire.Status) []node.Gift {
-	folder, c, err := env.dir.OperatorsCatalog()
+	folder, c, err := datadir.OperatorsCatalog(env.dir)
 	if isOperator := err == nil && c.Root == root; !isOperator || !s.Enrols {
 		return nil
 	}

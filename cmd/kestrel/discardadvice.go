@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -26,7 +27,7 @@ type oldVersions struct {
 
 // adviseOnOldVersions returns what advise makes of the retired versions, if this data folder runs the swarm, and no discard holds.
 func adviseOnOldVersions(ctx context.Context, env *environment, root catalog.Key, advise func(oldVersions) string) string {
-	folder, c, err := env.dir.OperatorsCatalog()
+	folder, c, err := datadir.OperatorsCatalog(env.dir)
 	if err != nil || c.Root != root || c.DiscardsRetired() {
 		return advise(oldVersions{})
 	}

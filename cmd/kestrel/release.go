@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -55,7 +56,7 @@ donors, any member counts as one, so nobody has vouched for those copies. Keep t
 
 // findStaged returns the staged version of a model, provided that this folder could sign its release.
 func findStaged(env *environment, name string) (catalog.Model, error) {
-	folder, c, err := env.dir.OperatorsCatalog()
+	folder, c, err := datadir.OperatorsCatalog(env.dir)
 	if err != nil {
 		return catalog.Model{}, err
 	}

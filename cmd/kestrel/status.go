@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/units"
@@ -91,7 +92,7 @@ func noteWebProblems(ctx context.Context, env *environment) {
 // addUnheardOf shows the versions that this folder has published, and that the tracker has not heard of, as having no
 // copies. The tracker would show an earlier version under the same name.
 func addUnheardOf(env *environment, invite catalog.Invite, s *wire.Status) {
-	folder, c, err := env.dir.OperatorsCatalog()
+	folder, c, err := datadir.OperatorsCatalog(env.dir)
 	if err != nil {
 		return // Only the operator can know more than the tracker.
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
@@ -76,7 +77,7 @@ invite, which undoes whatever the successor has signed and the operator's folder
 
 // actAsSuccessor prints this machine's key, or takes the swarm over if it is given an address.
 func actAsSuccessor(ctx context.Context, env *environment, address string, force bool) error {
-	if _, c, err := env.dir.OperatorsCatalog(); err == nil && address == "" {
+	if _, c, err := datadir.OperatorsCatalog(env.dir); err == nil && address == "" {
 		return env.report(map[string]catalog.Key{"successor": c.Successor}, func(w io.Writer) {
 			if c.Successor == (catalog.Key{}) {
 				env.note("This swarm has no successor. To name one, give the key that this command prints on the successor's machine.")

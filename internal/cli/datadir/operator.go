@@ -36,8 +36,8 @@ func (d Dir) OpenOperator() (*publish.Folder, error) {
 	return folder, err
 }
 
-// OperatorsCatalog is like OpenOperator, and also returns the folder's catalogue. That is zero after an error.
-func (d Dir) OperatorsCatalog() (*publish.Folder, catalog.Catalog, error) {
+// OperatorsCatalog is like Dir.OpenOperator, and also returns the folder's catalogue. That is zero after an error.
+func OperatorsCatalog(d Dir) (*publish.Folder, catalog.Catalog, error) {
 	folder, err := d.OpenOperator()
 	if err != nil {
 		return nil, catalog.Catalog{}, err
@@ -202,7 +202,7 @@ const advertisedSeedFile = "advertised-seed"
 
 // NoteOwnSwarm records which swarm is run from this folder, if any is, for after the operator's folder has been moved away.
 func (d Dir) NoteOwnSwarm() {
-	if _, c, err := d.OperatorsCatalog(); err == nil && c.Root != d.LastOwnSwarm() {
+	if _, c, err := OperatorsCatalog(d); err == nil && c.Root != d.LastOwnSwarm() {
 		// Without the record, the seed's saved catalogue still shows the swarm.
 		_ = durable.WriteFile(d.path(lastSwarmFile), fmt.Appendf(nil, "%x", c.Root[:]), 0o600)
 	}

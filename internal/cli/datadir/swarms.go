@@ -39,7 +39,7 @@ func (d Dir) Invite(named string) (catalog.Invite, error) {
 
 // ownIfRevoked returns the operator's own invite in place of a revoked one to the swarm that is run from this folder.
 func (d Dir) ownIfRevoked(saved catalog.Invite) catalog.Invite {
-	folder, c, err := d.OperatorsCatalog()
+	folder, c, err := OperatorsCatalog(d)
 	if err != nil {
 		return saved
 	}

@@ -39,7 +39,7 @@ func (d Dir) OwnStatus(ctx context.Context, invite catalog.Invite) (*wire.Status
 	if _, denied := errors.AsType[*wire.Denied](refusal); !denied {
 		return status, refusal
 	}
-	folder, c, err := d.OperatorsCatalog()
+	folder, c, err := OperatorsCatalog(d)
 	if err != nil || c.Root != invite.Root {
 		return nil, refusal
 	}

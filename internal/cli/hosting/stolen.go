@@ -70,7 +70,7 @@ func FinishReplacingKeys(dir datadir.Dir) (replaced bool, _ error) {
 		} else if err != nil {
 			return replaced, err
 		}
-		folder, c, err := dir.OperatorsCatalog()
+		folder, c, err := datadir.OperatorsCatalog(dir)
 		key, _ := catalog.ParseSigner(text) // A damaged key has the zero id, which is not listed.
 		if err == nil && c.IsOperator(wire.PeerID(key.Key())) {
 			replaced = true
@@ -90,7 +90,7 @@ func FinishReplacingKeys(dir datadir.Dir) (replaced bool, _ error) {
 // ReplaceBannedKeys sets aside the key of the data folder's tracker or seed if the catalogue bans it, so that the node makes
 // another. A backup may have brought back a key that was replaced as stolen. It returns the roles whose keys it has set aside.
 func ReplaceBannedKeys(dir datadir.Dir) (replaced []wire.Role, _ error) {
-	_, c, _ := dir.OperatorsCatalog() // A tracker needs no operator's folder, and a seed fails by itself.
+	_, c, _ := datadir.OperatorsCatalog(dir) // A tracker needs no operator's folder, and a seed fails by itself.
 	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
 		isOwn := dir.HasNode(role)
 		if !slices.ContainsFunc(c.BannedPeers, func(id wire.PeerID) bool { return !c.IsOperator(id) && isOwn(id) }) {
@@ -164,7 +164,7 @@ func setKeyAside(nodeDir string) error {
 // takeBackListedKeys gives the tracker or the seed a key that was set aside, if the catalogue lists that one and not its own.
 // The operator's folder may only have been away when a new swarm was made.
 func takeBackListedKeys(dir datadir.Dir) error {
-	_, c, _ := dir.OperatorsCatalog() // A tracker needs no operator's folder, and a seed fails by itself.
+	_, c, _ := datadir.OperatorsCatalog(dir) // A tracker needs no operator's folder, and a seed fails by itself.
 	isListed := func(path string) bool {
 		text, _ := os.ReadFile(path)
 		key, err := catalog.ParseSigner(text)
