@@ -58,6 +58,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [first-copies](first-copies.md): The order of a seed's first copies.
 - [unneeded-dense-bytes](unneeded-dense-bytes.md): Dense bytes that a turn does not need.
 - [the-slowest-turns](the-slowest-turns.md): Why the slowest turns of a crowd were the slowest.
+- [feeding-idle-uplinks](feeding-idle-uplinks.md): A fast newcomer is fed until its uplink is nearly full.
 
 ## The network
 
