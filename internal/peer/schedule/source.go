@@ -19,6 +19,8 @@ const (
 	// priorS is the weight that a source's expected rate has in the measurement of its real rate. Measuring starts as if the
 	// expected rate had been seen for this many seconds.
 	priorS = 0.05
+	// burstRTTS is the round trip below which a source's burst arrives all at once. A longer path is paced.
+	burstRTTS = 0.005
 	// An acknowledgement of chunks may wait for a new request to carry it, up to receiptShare of the limits at which the uploader
 	// stops sending (unackedS and maxUnacked). That leaves time for a tick and a slow round trip.
 	receiptShare = 0.25
@@ -182,9 +184,12 @@ func (d *downloader) measureRate(n *neighbour, bytes, takenS float64) {
 	n.measuredBytes = n.measuredBytes*keep + bytes
 	n.measuredS = n.measuredS*keep + takenS
 	n.owedSince = d.now
-	// Believe a measured rate that exceeds the advertised uplink, since the peer may have advertised that before measuring it.
-	if n.kind != webSource && n.measuredS > d.RateSpanS/4 {
+	switch {
+	case n.kind == webSource:
+	case n.measuredS > d.RateSpanS/4: // The peer may have advertised its uplink before measuring it.
 		n.uplink = max(n.uplink, n.measuredBytes/n.measuredS)
+	case n.uplink > 0 && !n.onLAN && n.rttS < burstRTTS: // A capped source begins with a burst, which it cannot keep up.
+		n.measuredBytes = min(n.measuredBytes, n.uplink*n.measuredS)
 	}
 }
 
