@@ -1,7 +1,7 @@
 # A fast newcomer is fed until its uplink is nearly full
 
 **Decision.** During its own turn, a chatter borrows its neighbours' urgency for as long as its idle uplink could pass on 0.4 of what it receives. That was 1.5. This stands.
-It takes about 4% off the p99 excess of `flat-machines`, and 3% off the mean. Thirty other changes gained nothing that held, and we found no larger loss that a scheduler can remove.
+It takes about 4% off the p99 excess of `flat-machines`, and 2 to 3% off the mean. Thirty other changes gained nothing that held, and we found no larger loss that a scheduler can remove.
 
 Figures are seconds of excess, as p99; mean, with no profile.
 
@@ -31,14 +31,14 @@ It did that while its idle uplink was 1.5 times a typical download, which is 75 
 
 The threshold asked that each chunk pay for itself, as a donor's must. But a chatter needs those chunks anyway. What it gets early it gives back later, when its uplink is full and its own lateness ranks it last.
 
-| on virtual packets | seed 174, which showed the fault | seed 9871, fresh |
-|---|--:|--:|
-| 1.5 | 55.7; 33.4 | 37.2; 18.4 |
-| **0.4** | **54.0; 32.5** | **35.4; 18.1** |
-| that, and no extra copy from an uplink with a load over 0.3 | 55.7; 33.5 | 33.0; 17.2 |
+| on virtual packets | seed 174, which showed the fault | seed 9871, fresh | seed 9872, fresh |
+|---|--:|--:|--:|
+| 1.5 | 55.7; 33.4 | 37.2; 18.4 | 68.5; 37.1 |
+| **0.4** | **54.0; 32.5** | **35.4; 18.1** | **66.2; 36.2** |
+| that, and no extra copy from an uplink with a load over 0.3 | 55.7; 33.5 | 33.0; 17.2 | |
 
 One run moves by as much as those differences, so their size rests on the simulation below. A fifth of `launch-night` to 120 s, on seeds 101 to 107, gave 35.3; 5.1 before and 34.7; 5.1 after.
-Its seed 102 gives anything from 21 to 54 with nearly the same code.
+Its seed 102 gives anything from 21 to 54 with nearly the same code. The target's 200th worst turn at 400 s, simulated once with seed 9401, went from 60.7 to 58.4.
 
 ## What each change gains by itself
 
@@ -73,7 +73,8 @@ Seventeen other changes, such as twice the windows, took at most 0.16 off the me
 
 In that model a point of the uplinks is worth 1 s of p99 and 0.65 s of the mean. The mean's aim, 0.45 of 56a64e4b's, needs about 4 s more, which is six points. All that the peak's column has above the least is 7.7, in five parts.
 
-**`stops` still misses its 7 s.** With seed 9863 its three turns lost 7.6 to 9.7 s on packets. Each had lost 1.5 to 2.7 s after four seconds, probably because no donor had yet measured its uplink. Up to nearly half of what came then was duplicates.
+**`stops` still misses its 7 s.** On packets, the worst excess of seeds 9881 to 9884 is 7.6, 8.6, 8.5 and 9.0 s.
+We traced seed 9863, whose three turns lost 7.6 to 9.7 s. Each had lost 1.5 to 2.7 s after four seconds, probably because no donor had yet measured its uplink. Up to nearly half of what came then was duplicates.
 The rest came steadily, at a tenth to a fifth of the reply's time. We changed nothing for it.
 
 ## Fewer numbers
