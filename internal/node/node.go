@@ -127,6 +127,7 @@ func (n *Node) open() error {
 	if err != nil {
 		return err
 	}
+	n.own(n.metadata)
 	if n.role == wire.Donor {
 		n.metadata.SaveTicket()
 	}

@@ -3,6 +3,8 @@ package metadata
 import (
 	"errors"
 	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 )
 
 // Absorb takes from another Store of the same swarm its catalogue, if that is newer, and every
@@ -21,7 +23,7 @@ func (l *Store) Absorb(other *Store, name string) error {
 	added := slices.DeleteFunc(theirs.withProofs(), func(r Retired) bool {
 		unwanted := name != "" && r.Name() != name
 		fromRefusedCatalog := r.listedIn > old.catalog.Version
-		return unwanted || fromRefusedCatalog || old.has(r.Hash()) || !l.mayKnow(r)
+		return unwanted || fromRefusedCatalog || old.has(r.Hash()) || !l.folder.mayKnow(r, old.catalog.Root)
 	})
 	if len(added) == 0 || theirs.catalog.Root != old.catalog.Root {
 		return offerErr
@@ -32,11 +34,11 @@ func (l *Store) Absorb(other *Store, name string) error {
 	return errors.Join(offerErr, l.replace(joined.next(old.catalog, old.envelope)))
 }
 
-// mayKnow reports whether this Store would find a version in the catalogue that proves it.
-func (l *Store) mayKnow(r Retired) bool {
-	if !l.folder.releasedOnly {
+// mayKnow reports whether the folder's Store would find a version in the catalogue that proves it.
+func (f *folder) mayKnow(r Retired, root catalog.Key) bool {
+	if !f.releasedOnly {
 		return true
 	}
-	then, err := l.folder.verify(r.envelope, l.current.Load().catalog.Root)
+	then, err := f.verify(r.envelope, root)
 	return err == nil && lists(then, r.Hash())
 }

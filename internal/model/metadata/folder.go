@@ -43,6 +43,8 @@ type folder struct {
 	saved map[string]bool
 	// writeFailed means that a write has failed since KeepSaved last succeeded.
 	writeFailed bool
+	// closed means that the files may be somebody else's by now.
+	closed bool
 
 	// patience is how long one operation on the disk may take, or zero for no limit.
 	patience time.Duration

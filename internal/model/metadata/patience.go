@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"errors"
+	"io/fs"
 	"time"
 )
 
@@ -45,8 +46,19 @@ func onDisk[T any](f *folder, operation func() (T, error)) (T, error) {
 	}
 }
 
+// Close waits for a save that is under way, and lets no other begin. A peer's message may still be handled after its node has stopped.
+func (l *Store) Close() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.folder.closed = true
+	return nil
+}
+
 // change is like onDisk, for an operation that has no result.
 func (f *folder) change(operation func() error) error {
+	if f.closed {
+		return fs.ErrClosed
+	}
 	_, err := onDisk(f, func() (struct{}, error) { return struct{}{}, operation() })
 	return err
 }

@@ -104,6 +104,7 @@ func (n *Node) Start() *Node {
 	invite.Ticket = n.Ticket
 	n.Metadata, err = metadata.Open(filepath.Join(n.Dir, "library"), invite)
 	s.must(err)
+	n.closers = append(n.closers, n.Metadata)
 	if n.role == wire.Tracker {
 		n.Tracker = tracker.New(tracker.Config{Host: n.Host, Key: n.key, Metadata: n.Metadata, NewSwarm: n.NewSwarm})
 		n.Tracker.SetUnpaced(true)
