@@ -65,6 +65,8 @@ The tests of these commands once failed 9 times in 189, in their set-up, and the
 
 So the limits stay. They are what a user waits for a dead tracker, and a machine that runs the whole suite is far from that load.
 
+Repeating them did show one real race, once in 152 tests. A command saves the catalogue, and then the note by which a copy is told from the original. A seed that read in between took the folder for a restored one, and announced a replacement whose file was away. That answer is now asked for again under the folder's lock.
+
 ## The long walk
 
 `go test ./test -run UndoesAChange -walk.rounds 12 -walk.seed 31` passed at cae19238, on two busy cores: 144 steps of the guide in 747 s, and 204 with haste and killed commands in 1,335 s. It runs the tracker and the seed apart, so it tries `catch-up` and the joins, and not what `host` takes by itself.

@@ -34,7 +34,7 @@ Only the last gives no wrong result. It was kept, since a program that runs `cat
 
 ## Dead and repeated code
 
-A search by types, over the whole product at f0c5211a, looked for functions that nothing calls, fields that nothing reads, and options that nothing sets. Of its 258 rows, nearly all were llama.cpp's structures, keys of maps, fields of JSON or templates, and methods that a library calls. The rest, under 100 lines, serve the lab or the tests, such as `Folder.Slice` and `Folder.Add`. A second reading of `publish`, `metadata`, `catalog` and `hosting` found 26 lines to merge. What mentions an earlier version there reads stored catalogues or folders, and so stays.
+A search by types, over the whole product at f0c5211a, looked for functions that nothing calls, fields that nothing reads, and options that nothing sets. Of its 258 rows, nearly all were llama.cpp's structures, keys of maps, fields of JSON or templates, and methods that a library calls. The rest, under 100 lines, serve the lab or the tests, such as `Folder.Slice` and `Folder.Add`. A second reading of `publish`, `metadata`, `catalog` and `hosting` found 33 lines to merge. What mentions an earlier version there reads stored catalogues or folders, and so stays.
 
 ## What stands in the way
 
