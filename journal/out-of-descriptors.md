@@ -19,6 +19,16 @@
 | keep descriptors in reserve | A limit that is lowered, or a system whose table is full, takes the reserve's place too. |
 | **wait at the open** | One rule, with no state. It cannot be cancelled, as a hung disk cannot. |
 
+**A trial.** Three clients used one `serve`, on both engines, while its limit was lowered every second or two, for 0.2 to 4 s, to as few as three files, and at most three more than it had open. Each chat was compared with the whole file's.
+
+| | faults | chats | other commands | what failed for lack of descriptors |
+|---|--:|--:|--:|---|
+| the first fix | 84 | 94, all right | 207 | `rm` 7 times and `import` once, at opens that did not wait yet |
+| with those | 58 | 64, all right | 171 | one `list`, which had its answer, asked again, and met the next fault. It now keeps the first answer |
+| with that | 75 | 58, all right | 117 | nothing |
+
+Two copies in the first run also failed because slices had gone, probably through the `rm` beside them. Opens that only a starting node, the operator's commands or a background save makes still fail at once.
+
 **The limit.** A lack that outlasts the minute fails the chat with the system's words. It is then probably no passing one, and waiting for ever would hide it.
 
 **A wrong guess.** The first test had two slices in one `synctest` bubble, and hung: one waited for a descriptor under the store's lock, the other for that lock, and the bubble's clock stands still for a mutex.

@@ -20,6 +20,8 @@ Eight readers shared the disk's arm, and up to 30 s of readings waited behind th
 | the same, with the queue | 14,460 MB in 150 s | 44 MB/s |
 | each with 80 MB of 1.2 GB, with the queue and the kept block | 4,808 MB in 64 s, and 125 MB/s once under way | 102 MB/s |
 
+Both ran once more on a74ea2ac, on two cores, and no `leave` failed. With the same 240 MB they freed 14,412 MB in 70 s. With 80 MB each they freed 4,811 MB in 74 s, which is 65 MB/s against an aim of half the disk's 120. The seed read 98 MB/s once under way.
+
 With 25 donors leaving, a chat that only the seed could serve took 2.6 s, against 2.2 s beforehand. Without the queue such a chat had taken 13 s.
 
 **A wrong guess.** We blamed the disk's 47 MB/s on the eight readers, but one reader got 44. Weights are not aligned, so each direct read of a megabyte began in the last block of the one before, which cost a seek. The reader now keeps that block. A real drive's own cache may hide that cost.

@@ -105,3 +105,8 @@ A forecast from the prompt's length would start sooner, but the length is itself
 |---|--:|--:|--:|--:|--:|--:|
 | no fill in a prompt | 1.89 | 1.57 | 2.53 | 2.22 | 2.16 | 1.53 |
 | as it is | 1.88 | 1.57 | 2.73 | 2.27 | 2.14 | 1.52 |
+
+## The test's margin
+
+`TestTrainedModels` twice ran into the tests' four minutes, at load averages of 187 and 250. We suspected spinning threads, but it has only one. At 250 its first chat was still downloading, at 3 MB/s, between two programs under the race detector.
+On two idle cores that step takes 44 s, the next slowest with a limit 28 s, and the whole test 188 s. The four minutes of that step now count from its last new slice.

@@ -22,8 +22,10 @@ With two more donors, the same set-up is this page's script, which wants that fi
 |---|---|
 | count the seed's file only while there is no other copy | it is then counted exactly when the count matters most |
 | marks that end at a network namespace | a donor in a container, or on a second machine with the seed's share mounted, would count the seed's file again |
+| let the file count for the donor, and make the seed yield | the seed still serves from it, and an operator may delete it once three copies show |
+| have the donor copy from the import, and not download | it then stores the model again, which the case forbids too |
 | a hard link or a reflink in the donor's folder | the same blocks are one copy, and the case counts their size as stored |
 
-With `cp m.gguf own.gguf` before the import, the case holds, and the donor downloads nothing.
+With `cp m.gguf own.gguf` before the import, the case holds, and the donor downloads nothing. On a74ea2ac it fetched 103 MB of 100 as written, and none with its own file.
 
 **Test.** `TestOneFileIsOneCopyWhoeverHasIt`, and the script of this name.
