@@ -270,6 +270,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [why-upkeep-does-not-shrink](why-upkeep-does-not-shrink.md): Can the store, the donor and the volunteer's commands be made much smaller?
 - [what-the-forks-code-buys](what-the-forks-code-buys.md): Can a simpler rule replace the code for forks?
 - [what-the-tracker-could-lose](what-the-tracker-could-lose.md): What the tracker could lose.
+- [what-a-thousand-lines-cost](what-a-thousand-lines-cost.md): What would each thousand lines cost?
 
 ## The archive
 
