@@ -202,7 +202,10 @@ func TestAForcedDonorPassesAuditsAndAnInterruptionLeavesNoMarks(t *testing.T) {
 	self := donors[0].Host.Self()
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
+	var turn sync.Mutex // Of two questions at once, the first would end the test during the second's audit.
 	asked.Store(new(func() {
+		turn.Lock()
+		defer turn.Unlock()
 		if said, _ := audit.AskInventory(ctx, other.Host, self, m); len(said.Undecided) == m.Len() {
 			if err := audit.Examine(t.Context(), other.Host, audit.Claim{Peer: self, Samples: []audit.Sample{{Ref: m.Ref(2), Slice: m.Slice(2)}}}); err != nil {
 				t.Errorf("an audit of a marked slice fails: %v", err)
