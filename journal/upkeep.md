@@ -46,5 +46,5 @@ Half of the donors go off each night, and disks rot. With no seed, every slice k
 
 | | slices ever without a sound copy on a donor that is up | fewest copies | Mbit/s |
 |---|--:|--:|--:|
-| as above | 0 | 1 | 648 |
+| as above, and again on a74ea2ac | 0 | 1 | 648 |
 | and `-chats -first-seed 2 -up-mbit 25.5` | 0 | 1 | 762 |

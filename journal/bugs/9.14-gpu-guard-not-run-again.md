@@ -6,7 +6,7 @@
 
 **How it showed.** Nothing has failed. Saved conversations have never run on a real GPU either.
 
-**Cause.** No GPU could be had.
+**Cause.** No GPU could be had, although we asked for one many times, with the tests built and packed.
 
 **Fix.** None is known to be needed. The same tests pass on Vulkan's software device. With the check in `gpuGate.audit` taken out, `TestAnAbsentExpertOnAGPUIsNeverUsed` fails there in both of its cases, with wrong text. So it does test the guard.
 `TestAConversationOnAGPUOutlastsARestart` is for saved conversations, and needs a real GPU, so it has never run.
