@@ -117,3 +117,26 @@ The panic was in new code, and so was the test that failed one run in eight, whi
 
 Two more tests failed once on 56a64e4b, with eight times as many runnable threads as cores, and are unchanged. `TestAPeerThatIsSendingALongFrameHearsFromTheTracker` had its connection reset after 1.5 s, for no known reason.
 `TestGapsInQUICStreamsHoldLittleOfARealNodesMemory` measured 8 MiB at a seed where it allows 7.5, although the bytes behind gaps were within their limit.
+
+## After two landings that one test each had stopped
+
+We made about 7,000 runs of tests, singly or by package, and the open bugs' scripts 378 times, on six crowded cores. Most had pauses of up to 128 ms at random locks, selects and file calls, from a patched Go runtime.
+Some ran beside a program that took ephemeral ports in turn, as other tests do.
+
+| test | how often | cause | what changed |
+|---|---|---|---|
+| `TestBatchedDatagramsAreLostOneByOne` | 3 of 18, beside its own copies | The kernel acts on a new cable's carrier in the background. Until then ARP goes unanswered, and only the last eight batches wait for it. | `netns` hands out a host once its cable runs. Its new test failed 4 of 30 runs before, and none of 60 after. |
+| `TestTrackerAndKeyChangeWithoutANewInvite` | once | **The product was wrong.** A tracker's session could still be saving to the library after its node had closed (read). Any test that ends just after a publication could meet that. | The library closes with its node. |
+| `TestAForcedDonorPassesAuditsAndAnInterruptionLeavesNoMarks` | 2 of 60 | The test's hook ran twice at once, and the first call ended the test during the second's audit. | The calls take turns. None of 150 runs has failed since. |
+| `refused-change-from-a-spare-stops-a-model` | once | The script read the tracker's catalogue before there was one. | It waits. |
+| `TestAPrivateChatStaysPrivate` | once | **The product was wrong.** A guess that was under way when a public chat ended left an unfinished file, which counted as private. | It no longer does. |
+| `TestTheSeedAnnouncesNoReplacementWhoseFileIsAway` | once | **The product was wrong.** The seed read the folder between two of a command's writes, and took it for a restored one. | A folder that is being saved is not taken for one. |
+
+**A wrong guess.** We expected the pauses to expose races. None of these needed them. Plain repeats of one cheap test did more for each second of CPU: a test that fails 3% of its runs passes most runs of its whole package.
+
+**Left as they are.**
+
+- Chats in `test/nat` ran out of their minute in four runs, at a load of 200 to 280 on 32 cores. By itself the relayed one took 14 to 18 s, with its set-up.
+- `TestEveryoneEvictingAtOnceLeavesTheFloor` once kept fourth copies at that load, probably since a witness that is 2 s late is not asked for a minute.
+- Three tests of donors found no path to a witness, in one run with only 4,000 ephemeral ports. A dial-back had probably failed.
+- A `serve` that begins to donate closes its page's port and opens it again. With port 0 another test can take it meanwhile. That happened once with 4,000 ports, and not with the usual range.
