@@ -90,4 +90,24 @@ A whole run at 159a2a0d had six shared cores, on a machine whose load was 100 to
 **The seven attacks that should be barely felt all missed their bar of 1.5 there,** with 1.7 to 3.6. Two of them did so again in a second run.
 
 Their chats took about 1.4 s, much as in the runs above. It is the usual time that has changed: beside four busy networks a chat now takes about 0.85 s, where the slowest of four took 1.4 to 2.3.
-So a chat seems to be faster in a busy swarm than in an idle one. We did not find why, nor time a swarm with no load at all.
+So a chat was faster in a busy swarm than in an idle one. That had two causes.
+
+- **A swarm with no load at all missed the bar too.** Its chats [shared their stops badly among near donors](near-sources.md), and guessed too much.
+- **A busy tracker turned the newcomer away.** It then lets in eight handshakes a second, and the attackers' four networks took them all. Under "leave frames unfinished" a first chat waited 1 to 2.6 s for its session.
+  The last ten handshakes are now kept for networks that have few connections. In three more trials nobody was refused, but that chat still took 2.4 to 3.8 s, since the attackers share its process and had filled its five cores.
+
+With the first fix alone, one partial run missed three of six: "leave frames unfinished" 5.3, "vote for everything" 1.9 and "pose as holders" 1.9.
+
+This is the one whole run with both, at 0f4ee359. It had five cores for the settled swarm and seven for the launch, on a machine whose load was 110 to 180. **It missed one bar.** The settled swarm ran first. The lying stand-ins and `test/strangers` passed.
+
+| load | at a launch | settled |
+|---|---|---|
+| four honest, busy networks, five times | 1 (5.5 to 6.3 s) | 1 (1.4 to 2.0 s) |
+| sixteen honest chatters who upload nothing | 3.24 (17.9 s) | 6.44 (8.0 s) |
+| the three attacks that download | 0.71 to 0.74 (3.5 s) | 2.02 to 2.25 (2.1 s) |
+| wishes, proofs and manifests | 0.26 to 0.88 (4.9 s) | 1.41 to 2.42 (2.3 s) |
+| vote for everything | 0.27 (1.5 s) | **1.79** (1.7 s) |
+| the other six | 0.26 to 0.34 (1.6 s) | 1.26 to 1.39 (2.3 s) |
+
+**What stands in the way.** False votes do cost something: in one trace of them, chats fetched 465 to 683 kB where they need 420. A chat learns to distrust the counts only from its own first layers, and this model has four.
+The bar is also close for any load. With none, a chat takes 1.0 to 1.4 s, against a floor of about 0.8. The usual time has been as low as 0.83 s, presumably because busy networks upload without a cap.

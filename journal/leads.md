@@ -57,7 +57,7 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 
 [A launch's front](second-copies.md), [carrier NAT](carrier-nat.md), [the end of a wait](endgame.md) and [thin swarms](thin-swarms.md) each end with what to try next.
 
-- At 159a2a0d, on an overloaded machine, `make hostile` missed its bar of 1.5 for all seven attacks that should barely be felt in a settled swarm, with 1.7 to 3.6 (seen). Two were repeated, and missed again. An attacked chat took 1.4 s, as at 20d33b70, while an undisturbed one had fallen from 1.2 to 0.85 s. The cause is not known.
+- In a settled swarm, "vote for everything" [misses its bar](hostile-bars.md#after-the-usual-chat-had-become-faster) of 1.5 in `make hostile`, with 1.8 (seen). The other six such attacks are within a tenth or two of it.
 - The crowd's bar in `make hostile` is set by one trial. At a launch it was 1.01 to 1.55 in four runs, and the attacks now reach 0.88 (seen).
 - A peer that lies only about its uplink, or from six networks, should still [have a seed refer chats to it](referred-to-liars.md#not-tried), at up to a second for each slice.
 - [Mean excess is above 9144a3cb's](thin-swarms.md#after-the-rules-were-narrowed) in `home-links`, by 4% over twelve seeds, because rare misses go first. In large swarm 316 it is 7% above, and why is not known (simulated).

@@ -90,3 +90,39 @@ The same seed was not run without the kill.
 Wrong guesses: that a bonus of 8 s would do (it changed nothing, being smaller than the scheduler's other bonuses), and that
 dialable donors were idle for want of popular slices (their uplinks were about 95% busy). What is left to gain: the seed sent
 these chatters only 0.4 of its 1 Gbit/s, and donors fetching popular slices took 0.5 Gbit/s of the dialable uplinks.
+
+## A busy helper still relays
+
+**Decision.** A helper fetches a slice that a neighbour needs relayed however busy its uplink is. Only the spreading of popular slices waits for an idle one. This stands.
+
+[A larger window in a crowd](the-receivers-rules.md#the-second-removal) had taken `walled-holders` from 64 to 78 s. It keeps every dialable uplink busy, and a helper whose load was over 0.7 ignored all wishes.
+So a chat that could reach no holder waited until some helper fell idle, however late it was. The helper's queue already ranks chats by urgency, and its debt already bounds what it fetches, so the load need not decide.
+
+| p99; mean excess of `walled-holders`, simulated, seeds 501 to 510 | |
+|---|--:|
+| only an idle helper relays | 67.9; 16.7 |
+| a busy one too, if the wish is more urgent than every ask in its queue | 42.5; 12.3 |
+| that, and a chat counts a quarter more of a busy helper's uplink as idle | 32.3; 11.8 |
+| **any helper relays** | **15.9; 5.8** |
+
+Our guess had been the second row. The rule that it refined was itself the fault, and had cost far more than the window did.
+
+On virtual packets the scenario's start takes too long, since all copies pass through the trackers. So we shrank it: 12 donors, 8 dialable chatters and 16 others who arrive within 12 s for one turn each, and 4 layers of 24 experts of 10 MB.
+Its seed can be dialled, and is killed at the start. No turn was wrong or failed.
+
+| p99; mean excess | seed 601 | 602 | 603 |
+|---|--:|--:|--:|
+| before | 11.9; 5.3 | 14.8; 6.4 | 16.8; 6.6 |
+| after | 7.2; 3.4 | 8.3; 5.3 | 13.5; 5.2 |
+| simulated, before | 14.8; 5.7 | 11.1; 5.5 | 12.7; 5.0 |
+| simulated, after | 7.0; 2.8 | 9.0; 4.5 | 11.0; 4.2 |
+
+Chatters download about 6% more in that swarm. Elsewhere the change is within luck. These are simulated.
+
+| p99; mean excess | seeds | before | after |
+|---|--:|--:|--:|
+| `home-links` | 4 | 69.4; 31.2 | 66.4; 30.2 |
+| `walled-in` | 2 | 10.9; 1.6 | 11.6; 1.7 |
+| `launch-small` | 2 | 18.6; 5.6 | 19.9; 5.6 |
+| `real-day` | 3 | 15.1; 3.5 | 15.1; 3.5 |
+| the target's 200th worst turn at 400 s | 1 | 62.9 | 60.7 |

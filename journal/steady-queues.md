@@ -44,7 +44,20 @@ The mean excess of `stops` was 10.1, 9.4 and 9.1 s before, and is 10.6, 8.9 and 
 A second whole run, with [interjections](interjections.md), missed four: `slice-punched` (3.4 s), `up-rival-shallow` (12.2), `gigabit-down` (775) and `gigabit-up` (816). The host's load was 100 on 32 cores during the last two.
 **`gigabit-up` has not regressed.** In turn with 56a64e4b, for 12 s, it gave 857 and 844 against 677 and 692. After the ramp both carry about 950, so the first second and a half use up most of that bar's margin.
 
+On five cores of their own, three of those four ran once more. `slice-punched` took 2.9 s, as did `slice`, and `gigabit-down` gave 930. `gigabit-up` still missed, with 897.
+A trace shows where the start goes, at a round trip of 60 ms. The pull wants its first slice after 0.2 s, the lookup takes one round trip, and the dial one more, or three with a punch.
+The sender's governor then needs 0.7 s to climb from 10 Mbit/s, which [we keep](filling-a-fast-uplink.md#what-each-change-gains) for the sake of calls. The miss of `up-rival-shallow` is [inherent](bugs/9.18-housemate-behind-a-shallow-buffer.md).
+
 By `scripts/fast-links.sh one`, the medians of five were 3.5 Gbit/s both before and after, on the same CPU. One round of `no-tcp` gave 0.64 and 0.68.
+These are later medians, with the scheduler of ea56dc7c, on four cores of a busy machine: Gbit/s, and CPU seconds for a GB, down and up.
+
+| | rounds | 56a64e4b | since | without raw reads and writes of TCP | nginx and curl |
+|---|--:|---|---|---|---|
+| `one` | 5 | 4.75; 2.3, 2.0 | 4.71; 2.4, 2.0 | 4.42; 2.5, 2.0 | 4.68; 1.7, 1.3 |
+| `four` | 3 | 5.05; 2.8, 2.5 | 5.24; 2.8, 2.4 | | 9.02; 2.1, 1.4 |
+| `no-tcp` | 3 | 0.76; 8.8, 8.3 | 1.04; 8.6, 8.0 | | |
+
+A profile of the whole script, set-up included, showed no plain gain. The kernel's copies lead it, and then come hashing and the cipher, both in assembly. Over QUIC no function of that library has over 1.4% by itself.
 
 **A queue that stands is partly hidden.** In one run of 8 chatters the uplinks kept 11 ms instead of 6, and p95 was 34 ms. The likely cause is that the old swings emptied the queues, and so showed each peer's shortest round trip.
 Now only the dips do, and two peers seldom dip together. Dips at the same moment of the clock are the thing to try.

@@ -73,8 +73,8 @@ The mean fell from 9.0 to 6.8 s. But the simulated p99 of `real-day` rose from 1
 | the same | 7 | 63; 30.0 | | 62; 31.0 |
 | `walled-holders` | 7 | 64; 15.1 | | **78; 17.6** |
 
-**The last row is a loss that remains.** There all depends on helpers, which help only while they are idle. With `CrowdAheadS=0` it is 68; 15.2, but with 0.5, or with standing asks in the window's place, about 74; 17.1.
-We kept the window for the typical turn of large crowds. A helper that weighed a wish's urgency against that of the asks which keep it busy might give both.
+**The last row was a loss.** There all depends on helpers, which helped only while they were idle. With `CrowdAheadS=0` it is 68; 15.2, but with 0.5, or with standing asks in the window's place, about 74; 17.1.
+We kept the window for the typical turn of large crowds. [A busy helper now relays too](relays.md#a-busy-helper-still-relays), which took that scenario to 16 s.
 
 Three more were tried, and stay. Without rare misses, the record of passed chunks and `PrefetchSlackS`, the mean of all `launch-night` to 150 s went from 8.5 to 10.9.
 Without `OverdueGain`, and with a source's rate remembered for longer, holders that had fallen silent kept a repair waiting for over 20 s, in one of the scripts.
