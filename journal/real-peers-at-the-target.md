@@ -13,6 +13,8 @@ The load test has make-believe peers and no seed, and the simulation has no sock
 A second question came up during that run, in which the seed had all its connections and used a whole core, under one lock. Where does it break if the crowd comes faster, and what if every tracker then dies?
 That takes over 4,000 chatters at once, and so 20 machines, for five minutes.
 
+A third came after the network layer had changed, with punching and interjections. Is every reply still right, also if the seed dies while it is the only source? That takes the same 48 machines, for the first 960 s.
+
 ## What was real
 
 `lab/fleet` runs each node as a process with the product's packages. The 48 machines were virtual ones, on AMD EPYC, whose speeds differed by a factor of two and changed during the run.

@@ -6,6 +6,8 @@ The seed's instant referrals, news of loads, and early relays are deleted, since
 **The question for borrowed machines.** What is the p99 excess of all of `target` and of all of `release-night`, with and without deaths at the peak, and which changes to the scheduler gain at that size?
 One run of the target's first 400 s takes eight cores for a quarter of an hour, so one machine cannot compare a dozen variants. Each run got a machine to itself.
 
+**The next question.** What is p99 when `target` runs to its end, and who are the slow turns after the peak? Eight cores would need two hours, so it got one machine of 32. That lost half its speed to its neighbours, so each run and variant now gets a machine of eight.
+
 All figures are seconds of excess, simulated with no profile, one run each. The 200th worst turn is the p99 of 20,000, and at 400 s it is a lower bound. Nearly equal policies differ by 2 to 4 s in it.
 
 ## The target's first 400 s, seed 8301
