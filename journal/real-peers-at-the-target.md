@@ -13,7 +13,7 @@ The load test has make-believe peers and no seed, and the simulation has no sock
 A second question came up during that run, in which the seed had all its connections and used a whole core, under one lock. Where does it break if the crowd comes faster, and what if every tracker then dies?
 That takes over 4,000 chatters at once, and so 20 machines, for five minutes.
 
-A third came after the network layer had changed, with punching and interjections. Is every reply still right, also if the seed dies while it is the only source? That takes the same 48 machines, for the first 960 s.
+A third came after the network layer had changed, with punching and interjections. Is every reply still right, also if the seed dies while it is the only source? That takes the same 48 machines, for the first 960 s. [It is.](#the-second-run)
 
 ## What was real
 
@@ -127,9 +127,29 @@ We did not keep a sorted queue, because each batch changes the rank of everyone 
 The same crowd ran with `-weightless` and a seed of 10 Mbit/s, at 11b1f86f. All 12,000 replies were right, and the last came at 177 s. **The run is void** for its times, since the chatters' machines were overloaded.
 The seed took 2 cores and 620 MB for 4,000 QUIC connections, and held its lock 47% of the time.
 
+## The second run
+
+`lab/fleet/target.sh` ran 6e6b2b4b with seed 9404, to 960 s. It killed the seed at 120 s, while that was the only source, and the trackers at 480, 600 and 720 s, each for 20 s.
+**Of the 6,960 turns that had ended, none was wrong. None failed, and no node crashed.** The 5,000 that were under way are not judged. **The run is void for its times,** since over 1% of the packets were late.
+
+| | the first run | the second |
+|---|--:|--:|
+| a typical turn's threads wait for a core | 17% | 36% |
+| excess of a turn: typical; the slowest 1% | 46; 417 | 124; 333 |
+| in the perfect swarm | 18; 55 | 17; 48 |
+| a lookup: typical; the slowest 1% | 0.06; 1.4 | 0.11; 22 |
+| a chatter in a turn, in cores | 0.04 | 0.035 |
+| the seed, in cores | 1.1 | 0.3 |
+| from its restart, the seed has 90% of its neighbours again | 245 s | 45 s |
+| a tracker has all its peers again; it gives orders | 15; 30 s | 30 to 40; 35 to 105 s |
+
+A machine's mean excess followed its wait for a core, from 90 s at a fifth to 350 s at four fifths. The trackers' machines were full too, though a tracker itself took little over one core of four.
+Other machines of that pool lost up to 48% of their time to their hosts' other guests in the same hour. **So we blame the machines, but this run cannot rule out that the product got slower.**
+The columns also differ in their turns, since the second has only those of the peak.
+
 ## What failed
 
-**A second run of the target never began.** It was to kill the seed at 120 s, while that is the only source, and to try the shortlist at full size. Neither has been done.
+**The first try at a second run never began.**
 Each machine started it as soon as its own part of the first run had ended, and all then waited in silence for eleven minutes, on 368 cores. We infer that some had connected to a machine that was still ending the first run, on the same port.
 The first meeting now has a time limit. Look at a run's first lines before you leave it.
 
@@ -158,5 +178,5 @@ The small swarm cannot prove it, since there everybody knows half of the others.
 - **Queues and last chunks** are nine tenths of the typical excess, while two thirds of the uplinks are unused. That is the scheduler's problem, and not the servers'.
 - **The seed's `uplink.admit`** took two thirds of the lock's time in the run with QUIC, since it visited every connection that was writing, at each event. First copies that overtake had since made it do so once for each of those.
   With 2,000 lapsed writers and 100 on time, a decision took 0.24 ms, or 30 ms for a first copy. Asking once, and stopping when the newest writers have filled the link, makes that 0.010 and 0.024 ms. No crowd has run since.
-- **The target has run once.** `lab/fleet/target.sh` repeats it with the seed killed at 120 s.
+- **The target has run to its end once,** and neither run had enough cores. `testdata/stampede.yaml` has not run since the shortlist's trials.
 - **A clean p99** needs about twice the cores. Real slices at this size would move 190 TB.

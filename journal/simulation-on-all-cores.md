@@ -45,6 +45,8 @@ We thought that the sharing of the links was too small to matter. At the target'
 | loops that keep idle cores awake | Half the speed. The 32 cores were probably 16 with two threads each. |
 
 Each left every result the same to the last digit. Between 200 and 400 s the target ran at 62 to 68 GB a second, on 17 of 32 cores, against 25 to 35 on a machine of eight. That is about 55 minutes for its 183 TB, by extrapolation: **no run has reached the end.** Two runs side by side made 45 to 60 each.
+A later try made 55 GB a second on 14 cores, and under 30 once the machine lost a fifth of its time to other guests, since every barrier waits for the slowest core. Machines of eight made 20 to 28.
+The live heap peaks at 10.7 GB, so leave `GOGC` alone on a machine of 64 GB.
 A step of 700 chats took 8 ms. Of that, the hosts' work over 32 cores was 1.6 ms, but their phase took 4, since the slowest host took 2 to 3. Sharing took 2.2, sending 0.9, and looking on 0.9.
 
 What stands in the way is 5 GB for each second of a core. The scheduler is three quarters of that, and no function has over 4% to itself. After that come the barriers, and the sharer's rounds, which could be parallel if they added up whole numbers.

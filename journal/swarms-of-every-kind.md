@@ -61,6 +61,9 @@ Even an eviction that knew the future would leave ratios of 11 and 7. A possible
 
 On 40 fresh swarms from 9401, the p99 ratio is 1.38 at d35ee637, and 1.35 with 20d33b70's scheduler. The worst is 20, which is 14.5 s against 0.7. All ten that are over 3 have a p99 under 25 s.
 
+On 40 more from 9701, with `--max-gb 60` and traces, it is 1.18 at a4a0ec9d, and no turn failed. Seven are over 3, and the worst is 8.6, which is 14.4 s against 1.7. We read three of them, and found no new cause.
+In the worst, two chats behind symmetric NAT wait 10 s at busy holders, in a new model's first seconds. In 9728 a second turn spends 40 s on bytes that its floor does not count, with a small cache. In 9738 last chunks cost 28 s, on lossy links.
+
 ## A wrong guess
 
 We thought that a cache's size could be set last, and the drawing then looped for ever. Giving a group a disk adds a draw to each of its nodes, which changed their chats, so a swarm that had fitted no longer did. Every volunteer now has a disk from the start.

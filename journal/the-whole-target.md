@@ -6,7 +6,7 @@ The seed's instant referrals, news of loads, and early relays are deleted, since
 **The question for borrowed machines.** What is the p99 excess of all of `target` and of all of `release-night`, with and without deaths at the peak, and which changes to the scheduler gain at that size?
 One run of the target's first 400 s takes eight cores for a quarter of an hour, so one machine cannot compare a dozen variants. Each run got a machine to itself.
 
-**The next question.** What is p99 when `target` runs to its end, and who are the slow turns after the peak? Eight cores would need two hours, so it got one machine of 32. That lost half its speed to its neighbours, so each run and variant now gets a machine of eight.
+**The next question** was p99 when `target` runs to its end, and [who the slow turns after the peak are](the-second-group.md). Only the second was answered: see [the longest runs](where-the-time-goes.md#the-whole-target-in-simulation).
 
 All figures are seconds of excess, simulated with no profile, one run each. The 200th worst turn is the p99 of 20,000, and at 400 s it is a lower bound. Nearly equal policies differ by 2 to 4 s in it.
 
@@ -73,9 +73,15 @@ The whole run had a p99 of 36 s at 20d33b70, against a perfect swarm's 5.4. With
 | 9105 | the same | 100.9 | 60.2 | 1.68 | 36.1 |
 | 9104 | with drafts | 169.6 | 233.1 | 0.73 | 51.0 |
 | 9105 | with drafts | 80.4 | 60.2 | 1.34 | 27.6 |
+| 9411 | **299335b7's** | 102.9 | 83.3 | **1.24** | 35.6 |
+| 9412 | the same | 122.8 | 111.7 | **1.10** | 43.8 |
+| 9413 | the same | 107.9 | 110.0 | **0.98** | 37.9 |
+| 9411 | with drafts | 96.5, stopped at 1,930 s | 83.9 | 1.15 | 29.4 |
+| 9412 | with drafts | 120.8 | 111.7 | 1.08 | 39.4 |
 
 **The ratio says more of the seed than of the swarm.** A perfect swarm gives all chats behind symmetric NAT equal shares of the dialable uplinks, so where a draw has few of those, its fast chats do worse than ours.
 Where it has enough, we miss the aims of 1.35, and 0.85 with drafts. Where uplinks are short, drafts make p99 worse. We take it that their wrong guesses use the scarce uplinks.
+The last three seeds meet the first aim, but none has a perfect swarm as quick as 9105's, which was not run again. Their means are 1.5 to 1.7 times a perfect swarm's.
 
 ## Wrong guesses
 

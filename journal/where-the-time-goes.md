@@ -1,6 +1,6 @@
 # Where the time goes
 
-**Decision.** Work next on the slow turns that come after the target's peak, on which peers a fast chat is connected to, and on wrong guesses. [The order of first copies](first-copies.md) has no more to give.
+**Decision.** Work next on [the slow turns that come after the target's peak](the-second-group.md), which are behind symmetric NAT, and on wrong guesses. [The order of first copies](first-copies.md) has no more to give.
 Judge every change to the scheduler [at the target's size](the-whole-target.md) too, since small swarms hid a loss of two fifths. This stands.
 
 `kestrel-lab sim` prints these tables, and `kestrel-lab run` writes them to `phases.txt`. No turn in them was wrong or failed, and each column is one run.
@@ -44,8 +44,35 @@ The simulated version lacks [the two rules that came back](the-receivers-rules.m
 
 ## The whole target in simulation
 
-**Its p99 is at least 87.5 s, where the aim is 80 and a perfect swarm has about 60. It has still not run to its end.** We stopped it at 940 s, after 115 of about 183 TB, when that bound was rising by 0.7 s in every ten.
-These are the version above on the fresh seed 9101, side by side on 32 cores. In one run the seed, a tracker and a fifth of the donors died for 20 s, at 140 s and again at 600 s. No turn failed in either.
+**It has still not run to its end, so we do not know whether p99 is under the aim of 80 s.** A perfect swarm has about 60. These are the latest bounds on the p99 of all 20,000 turns, each from a machine of eight cores in up to 80 minutes.
+The whole has about 183 TB, and the longest run had carried 120. No turn failed in any.
+
+| scheduler; seed | at 200 s | 400 | 600 | 700 | 800 | when stopped |
+|---|--:|--:|--:|--:|--:|--:|
+| **299335b7; 9401** | 28.0 | 58.4 | 64.8 | 67.2 | | **67.6** at 740 s |
+| a4a0ec9d; 9401 | 31.9 | 62.9 | 69.2 | 71.7 | 72.9 | 74.3 at 980 s |
+| that, with the deaths described below | 40.4 | 69.9 | 71.5 | | | 74.6 at 780 s |
+| a4a0ec9d; 9101 | 37.7 | 63.3 | 65.5 | 67.0 | 69.6 | 73.8 at 860 s |
+
+Seed 9401's bound was rising by under 1 s in a hundred, but seed 9101's by 7, so that one would probably pass 80. The deaths cost at most 10 s of the bound, and 2 s by the end, where 30 are allowed.
+What shipped is 299335b7's scheduler with a leeway for near sources, which in a trial gave 58.4 against 58.0 at 400 s. The next table is of the first row's 3,490 first chats that had ended, which leaves out the slowest links.
+
+| seconds | half | 90% | last |
+|---|--:|--:|--:|
+| joining | 0.2 | 0.2 | 0.3 |
+| the dense weights; the floor | 28; 24 | 43; 40 | 54; 40 |
+| the prompt; the floor | 178; 165 | 296; 285 | 377; 357 |
+| the reply; the floor | 76; 51 | 133; 97 | 220; 157 |
+| **the whole chat; the limit** | **289; 268** | **424; 414** | **509; 481** |
+| excess; at the limit | 40; 21 | 58; 39 | 156; 147 |
+
+The fastest 90% spend 87% of their time receiving what they need, 0.5% computing, 5.5% waiting for busy neighbours, 4% on wrong guesses and others' slices, and 2.5% on last chunks and sources that they did not ask.
+Two thirds of their excess comes in the reply. The slowest 1% arrived at 79 s on average, mostly on 2.5 Gbit/s, and lose 58 of their 117 s to the seed. A perfect swarm loses 86 s on them.
+
+### An earlier version
+
+**Its p99 was at least 87.5 s.** We stopped it at 940 s, after 115 of about 183 TB, when that bound was rising by 0.7 s in every ten.
+These are the first table's simulated version on seed 9101, side by side on 32 cores. In one run the seed, a tracker and a fifth of the donors died for 20 s, at 140 s and again at 600 s. No turn failed in either.
 
 | at, s | 200 | 400 | 600 | 700 | 800 | 900 | 940 |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -54,7 +81,7 @@ These are the version above on the fresh seed 9101, side by side on 32 cores. In
 | open turns, without deaths | 2,063 | 3,672 | 4,068 | 4,011 | 3,858 | 3,723 | 3,670 |
 | the lateness of their slowest 1% | 61 | 60 | 63 | 66 | 70 | 81 | 88 |
 
-**So the first 400 s do not give p99,** as we had believed. A second group of slow turns grows after the peak. We have no table of causes for it, and no run of the earlier scheduler went past 610 s, so it may be new.
+**So the first 400 s do not give p99,** as we had believed. A second group of slow turns grows after the peak. [It is behind symmetric NAT.](the-second-group.md)
 The deaths cost at most 6 s of the bound, where 30 are allowed.
 
 The run with deaths was stopped at 720 s, and gave the fullest table so far. It has the 3,353 first chats that had ended, and so few of the slowest links.
@@ -131,4 +158,4 @@ Kestrel's run that was cut off had one turn still open, where the same seed with
 
 - **The seed's 190 s.** No order can shorten them. The chats that wait for them are now within 20 s of a perfect swarm's, and they are too few to set p99.
 - **Idle uplinks behind NAT.** At the simulated peak, fast uplinks that can be dialled carry 93% needed bytes. Those behind NAT are 63% of all capacity, and carry 66%. The scenarios' rules leave out [punching symmetric NAT](punching-symmetric-nat.md).
-- **The instruments.** The whole target takes [about an hour of 32 cores](simulation-on-all-cores.md#on-32-cores) to simulate, and only half of them are busy. A crowd that is large enough to show these effects has not run on packets with the governor.
+- **The instruments.** The whole target takes [about an hour of 32 cores](simulation-on-all-cores.md#on-32-cores) to simulate, by extrapolation, and only half of them are busy. Eight cores would need over two. A crowd that is large enough to show these effects has not run on packets with the governor.
