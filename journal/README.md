@@ -59,6 +59,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [unneeded-dense-bytes](unneeded-dense-bytes.md): Dense bytes that a turn does not need.
 - [the-slowest-turns](the-slowest-turns.md): Why the slowest turns of a crowd were the slowest.
 - [feeding-idle-uplinks](feeding-idle-uplinks.md): A fast newcomer is fed until its uplink is nearly full.
+- [near-sources](near-sources.md): Sharing a stop among near sources.
 
 ## The network
 
@@ -240,6 +241,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes.
 - [drafts-in-the-lab](drafts-in-the-lab.md): Drafts in the simulation.
 - [the-whole-target](the-whole-target.md): The whole target, simulated.
+- [the-second-group](the-second-group.md): The slow turns after the target's peak are behind symmetric NAT.
 
 ## Testing
 
