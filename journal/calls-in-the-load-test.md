@@ -1,7 +1,7 @@
 # Calls in the load test
 
 **Decision.** A call in `lab/load` ends when one of its two peers is about to dial the other, and the release offers 7,100 a second. The tracker is unchanged, since calls are not its bottleneck. This stands.
-**The whole test has not run at this rate,** for want of 14 quiet cores.
+[Three trackers carry that](#the-whole-release) with under two cores each.
 
 ## The problem
 
@@ -22,6 +22,25 @@ So a call costs what its datagrams do, about 0.1 ms. That agrees with [the real 
 Sending the call from the socket's goroutine could save a part of the 9%, which is not worth a second way to write.
 
 Even without handshakes the crowd needs three times the tracker's CPU. A try with all 23,000 peers, on 14 cores that other programs were using, fell behind within a minute and was stopped.
+
+## The whole release
+
+56a64e4b and 243dbc75 ran in turn on 32 quiet cores, each with its own test. The second half of `make load-test`, with 50,000 peers, was not run.
+
+    load run -release -peers 23000 -slices 400000 -trackers 3 -kill -join 110s -for 35s -elapsed 26m30s
+
+| three runs each | 56a64e4b | 243dbc75 |
+|---|--:|--:|
+| calls a second | 1,068, 1,074, 1,052 | 6,791, 6,819, 6,790 |
+| a lookup's p99, ms | 67, 33, 24 | 28, 26, 48 |
+| a call's p99, ms | | 25, 23, 35 |
+| the busiest tracker's cores | 1.97, 1.73, 1.59 | 1.83, 1.69, 1.94 |
+| after it is killed: a lookup's p99, ms | 456, 237, 219 | 237, 224, 252 |
+| a call's p99 then, ms | | 405 in each |
+| calls lost then, of about 240,000 | | 0, 1, 3 |
+
+No lookup failed while it was measured, and no call was lost before the kill. The host was busy during 56a64e4b's first run, in which at least 54 lookups failed while the peers joined.
+So six times the calls cost the three trackers about half a core together, and no time that we can see.
 
 ## What the test no longer shows
 

@@ -1,8 +1,8 @@
 # Flat routing, against libtorrent
 
-**Decision.** We claim half of libtorrent's p99 excess on a model with no hot set. The bar was a third, and it is **missed**.
-Over three seeds we have 0.37 of the lab's rival, and 0.50 of the same rival without its prefetching, which is the stronger one.
-A median first reply stalls for 68 s, against 123 s after downloading the whole model.
+**Decision.** We claim a seventh of libtorrent's p99 excess [on `flat-machines`](#on-flat-machines), where the bar is a third. This stands.
+The first comparison, which comes next, missed that bar: b3648076 had 0.37 of the lab's rival, and 0.50 of the same rival without its prefetching, which is the stronger one.
+There a median first reply stalled for 68 s, against 123 s after downloading the whole model.
 
 ## The problem
 
@@ -69,3 +69,20 @@ The swarm is small, its seed has over a third of all uplink, and the model has o
 The lab's rival now leaves out its prefetching wherever a model has no hot set. We tried it once on `flat-half --fraction 0.5 --seed 301`, on kernel links at d901340c, where every home loses 0.5% of its packets.
 It finished none of its 24 turns within the scenario's 300 s, with deadlines or with priorities alone, and its chatters had received 3 GB. Kestrel's p99 excess there is 21.7 s.
 That gives no ratio. The likely cause is Cubic, which gets about 2 Mbit/s a connection at that loss. uTP and a longer limit were not tried, so this may not be libtorrent at its best.
+
+## On `flat-machines`
+
+With BBR in place of `cubic` in `lab/kernel/site.go` [the rival finishes](where-the-time-goes.md#on-kernel-links). Kestrel at a4a0ec9d and the rival ran in turn, on kernel links at scale 1, with two runs side by side on 16 cores each.
+*Priorities alone* is the rival without `set_piece_deadline` in `lab/torrent/peer.py`. Its limit was 620 s. No reply was wrong.
+
+| p99; mean excess, s | seed 9851 | seed 9852 | seed 9853 | delay added at p95, ms |
+|---|--:|--:|--:|--:|
+| **Kestrel** | 41.4; 23.7 | 30.8; 18.5 | 48.4; 25.6 | 29, 31, 29 |
+| Kestrel in `flat-outage` | 48.9; 27.2 | 35.2; 20.9 | 64.0; 30.3 | 29, 31, 28 |
+| libtorrent, with deadlines | void: 275; 106 | 276; 90 | 302; 138 | 102 to 106 |
+| with priorities alone | void: 316; 134 | 358; 123 | at least 337, with one turn unfinished | 102 to 103 |
+
+The host was busy during the rival's first two runs, which lagged by 41 and 44 ms. The others lagged by 1 or 2. On the two valid seeds **the ratio is 0.14 for p99, and 0.19 for the mean.**
+The deaths added 7, 4 and 16 s, where 25 are allowed.
+
+The rival is at the best that we found, which may not be its best. We did not try uTP or a whole download first here, and did not trace where its time goes. With half of `flat-half`'s chatters the ratio was a fifth.

@@ -51,10 +51,37 @@ On 120 drawn swarms (9301 on, `--max-gb 10`) the p99 ratio went from 1.325 to 1.
 ## On kernel links
 
 159a2a0d and 56a64e4b ran `flat-machines` in turn, at scale 1 and with `limit_s: 660`. Two seeds ran side by side, on 16 cores each, and half of the nodes' disks were in memory. No turn of 288 was wrong or failed.
-[The benchmarks](../docs/benchmarks.md#real-packets) have each seed. The ratios of the sums are **0.42 for p99 and 0.58 for the mean,** where the aims are 0.4 and 0.45.
+The ratios of the sums are **0.42 for p99 and 0.58 for the mean,** where the aims are 0.4 and 0.45.
+
+| p99; mean | 9831 | 9832 | 9833 | 9834 | 9835 | 9836 |
+|---|--:|--:|--:|--:|--:|--:|
+| 159a2a0d | 37; 20 | 51; 30 | 40; 22 | 48; 27 | 24; 14 | 38; 23 |
+| 56a64e4b | 92; 34 | 131; 53 | 87; 37 | 103; 45 | 69; 32 | 81; 37 |
 
 The host was busy during seeds 9833 and 9834, which had lags of 8 ms for the new version and 5 for the old. The other runs had 1 to 3 ms, and the old version's waited somewhat more for a processor.
 The step from [0.57 and 0.63](where-the-time-goes.md#on-kernel-links) is not a paired figure, since those had other seeds. It includes [the interjections](interjections.md). In 159a2a0d a server's governor did not dip early, which 869ae955 undid.
+
+12c9242f, which [feeds idle uplinks](feeding-idle-uplinks.md), then ran in the same way on fresh seeds. No turn of 384 was wrong or failed. It lacks only [the leeway for near sources](near-sources.md) of the scheduler that shipped.
+
+| p99; mean | 9891 | 9892 | 9893 | 9894 |
+|---|--:|--:|--:|--:|
+| 12c9242f | 32.6; 17.6 | 61.4; 34.2 | 50.0; 28.6 | 66.2; 34.5 |
+| 56a64e4b | 61.6; 28.5 | 105.2; 45.4 | void: 120.7; 52.5 | void: 150.7; 58.8 |
+| a perfect swarm's p99 | 9.7 | 26.7 | 14.7 | 24.9 |
+| delay added at p95, ms: new; old | 29.5; 70 | 26.7; 58 | 27.4; 49 | 26.6; 49 |
+
+The host was busy during 56a64e4b's last two runs, which lagged by 14 and 16 ms. Its own lab lets that pass, but today's calls it void. The other runs lagged by 1 or 2 ms.
+**The two valid pairs give 0.56 and 0.70, so both aims are missed, by more than before.** With the void runs, which flatter us, it would be 0.48 and 0.62.
+
+**`stops` is slower on kernel links than on virtual ones, and we do not know why.** Its aim is a worst excess of 7 s, and a perfect swarm has 3.2. Four seeds ran side by side, with a lag of 1 ms.
+
+| worst excess of each seed | |
+|---|---|
+| kernel links, 12c9242f, seeds 9901 on | 14.4, 13.9, 15.2, 14.2 |
+| the same, 56a64e4b | 25.2, 34.1, 27.0, 23.9 |
+| virtual links, a4a0ec9d, seeds 9861 on | 9.7, 8.3, 9.4, 7.5, 10.8, 8.6 |
+
+Virtual links give processors and disks no time, which each stop would pay. The added delay was also lower on kernel links, at 18 to 21 ms against 35 to 41, so the governor may have found a lower rate there. We tested neither.
 
 ## What failed
 

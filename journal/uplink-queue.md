@@ -35,6 +35,8 @@ These are single runs. Packets show no difference at the sizes that we ran, so t
 stream, so a node's own asks wait behind a batch that is waiting its turn. Letting every late stop overtake gained nothing, and admitting twice the link's rate lost far more.
 
 A wrong rate no longer matters. Simulated over five seeds, `flat-machines` has a p99 excess of 43.4, 43.7 and 44.2 s when every rate is 5% too low, exact, and 5% too high.
+At a4a0ec9d, over six fresh seeds (9881 on), those were 39.5, 39.8 and 40.0 s. The simulation's error is in uplinks only.
+On virtual packets, with the rates of both directions 5% too low for the scheduler, `flat-half` had 21.6 s, as it had with them exact. That is one seed, and 5% too high was not run there.
 
 ## On kernel links
 

@@ -34,6 +34,14 @@ So a run on kernel links is now void above 12 ms, and flagged above 5. These are
 
 Lag is a weak sign: beside nine loops on three cores, e4034fa7 took 31 s with a lag of only 10 ms. Trust a run on kernel links only if its lag is a few milliseconds.
 
+At a4a0ec9d, on fresh seeds of `flat-machines`, both instruments are within the aim of 15%. These kernel links lagged by 1 or 2 ms. Three seeds of one scenario say little of others: [on `stops`](the-slowest-turns.md#on-kernel-links), virtual links were over a third too kind.
+
+| seed | kernel links | virtual links | difference | the simulation's p99 | difference |
+|--:|--:|--:|--:|--:|--:|
+| 9851 | 41.4, 23.7 | 40.4, 23.0 | −2%, −3% | 40.0 | −3% |
+| 9852 | 30.8, 18.5 | 28.8, 17.4 | −6%, −6% | 27.1 | −12% |
+| 9853 | 48.4, 25.6 | 47.6, 24.8 | −2%, −3% | 49.2 | +2% |
+
 ## One process for each what?
 
 | option | | |
@@ -76,6 +84,11 @@ So the instrument has little left to give: what makes the product cheaper makes 
 | waking all the nodes at once | windows last 1.24 times their least, among 120 nodes | replaced |
 | the busiest first, one for each core | 1.28 times: Linux often wakes the next on a busy core | dropped |
 | the busiest first, three for every two cores | 1.18 times, measured with seven on five | kept |
+
+### 400 nodes
+
+The whole `flat-crowd` then ran once, at a4a0ec9d with seed 9871. Its 778 s took **66 minutes on five cores,** which other work shared, and 231 minutes of CPU. That is 7 minutes of each of 32 cores, but it has still not run on them, so the aim of 20 minutes is not shown.
+None of its 680 turns was wrong or failed. The p99 excess was 22.4 s, against a perfect swarm's 4.3, and the mean 9.4. The slowest 1% lost 14 s in queues and 7 s to last chunks. The added delay was 30 ms at p95.
 
 ## The clock
 
