@@ -258,6 +258,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [outside-check-7](outside-check-7.md): The promises, checked from outside after e4034fa7.
 - [from-a-link-to-a-reply](from-a-link-to-a-reply.md): From a link to a reply, by the manual alone.
 - [outside-check-8](outside-check-8.md): The promises, checked from outside after 20d33b70.
+- [outside-check-9](outside-check-9.md): The promises, checked from outside on 160a3940.
 - [storm-drivers](storm-drivers.md): How many drivers the storms need.
 
 ## The code and its releases
