@@ -73,6 +73,21 @@ The step from [0.57 and 0.63](where-the-time-goes.md#on-kernel-links) is not a p
 The host was busy during 56a64e4b's last two runs, which lagged by 14 and 16 ms. Its own lab lets that pass, but today's calls it void. The other runs lagged by 1 or 2 ms.
 **The two valid pairs give 0.56 and 0.70, so both aims are missed, by more than before.** With the void runs, which flatter us, it would be 0.48 and 0.62.
 
+**Part of that is a loss, which came with 6e6a4f2a,** where [a busy helper still relays](relays.md). From a4a0ec9d to 160a3940, on virtual packets, p99 rose by 16% and the mean by 15%. The simulation puts most of it on that one commit, and its efficiency fell from 89% to between 80 and 86.
+We did not try the later scheduler without that commit, nor find out why it costs this.
+
+| p99; mean, on virtual packets | 9891 | 9892 | 9893 | 9894 |
+|---|--:|--:|--:|--:|
+| a4a0ec9d | 27.1; 14.7 | 50.4; 27.8 | 40.4; 24.1 | 58.5; 31.2 |
+| 160a3940 | 32.2; 17.0 | 59.7; 33.3 | 47.8; 28.2 | 65.8; 34.1 |
+
+| simulated | 9851 | 9852 | 9853 |
+|---|--:|--:|--:|
+| a4a0ec9d | 40.0; 22.8 | 27.1; 16.5 | 49.2; 24.6 |
+| 48011cc6, just before 6e6a4f2a | 40.6; 22.8 | 27.5; 16.7 | 52.1; 24.6 |
+| **6e6a4f2a** | 46.1; 24.8 | 30.5; 18.9 | 56.1; 32.4 |
+| 160a3940 | 45.4; 24.8 | 32.0; 19.6 | 57.4; 33.2 |
+
 **`stops` is slower on kernel links than on virtual ones, and we do not know why.** Its aim is a worst excess of 7 s, and a perfect swarm has 3.2. Four seeds ran side by side, with a lag of 1 ms.
 
 | worst excess of each seed | |
