@@ -54,3 +54,28 @@ func TestAChatWishesOnlyAtNeighboursThatLackSomething(t *testing.T) {
 		t.Errorf("the holder of the slice got a wish: %v. The other neighbour did: %v", holder.wished, empty.wished)
 	}
 }
+
+func TestABusyNeighbourIsAskedToRelayOnlyByAChatThatIsCutOff(t *testing.T) {
+	for _, c := range []struct {
+		load         float64
+		cutOff, want bool
+	}{{load: 0, want: true}, {load: 1}, {load: 1, cutOff: true, want: true}} {
+		n := newNode(t, wire.Peer{Role: wire.Chatter, Reach: wire.ReachSymmetric}, 1, true)
+		walled := n.addPeer("walled")
+		walled.Reach = wire.ReachSymmetric
+		walled.has[0] = true
+		if !c.cutOff {
+			n.addHolder("slow", 1)
+		}
+		helper := n.addPeer("helper")
+		helper.load = c.load
+		helper.uplink.chunksPerS = 1000
+		helper.connect()
+		n.BeginTurn()
+		n.Want(ref(0), wire.ClassDemand)
+		n.run(8*time.Second, never)
+		if helper.askedToRelay != c.want {
+			t.Errorf("%+v: the helper was asked to relay: %v", c, helper.askedToRelay)
+		}
+	}
+}
