@@ -228,7 +228,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [simulation](simulation.md): A simulation that can be believed.
 - [simulation-speed](simulation-speed.md): Making the simulation faster with identical results, and why not by more.
 - [launch-night-in-the-lab](launch-night-in-the-lab.md): The slowest turns of the largest launch end long after a short simulation stops.
-- [flat-routing-against-libtorrent](flat-routing-against-libtorrent.md): Half of libtorrent's p99 excess with no hot set, where the bar was a third.
+- [flat-routing-against-libtorrent](flat-routing-against-libtorrent.md): A seventh of libtorrent's p99 excess with no hot set, where the bar was a third.
 - [flat-routing-on-real-packets](flat-routing-on-real-packets.md): The lab's gain on a launch did not hold on 35 machines.
 - [the-main-job-in-the-lab](the-main-job-in-the-lab.md): The long scenarios beside 9144a3cb and their bars, and what is left of the wait.
 - [the-simulation-against-the-lab](the-simulation-against-the-lab.md): The short scenarios beside 9144a3cb, with deaths at the peak.

@@ -1,7 +1,7 @@
 # A fast newcomer is fed until its uplink is nearly full
 
 **Decision.** During its own turn, a chatter borrows its neighbours' urgency for as long as its idle uplink could pass on 0.4 of what it receives. That was 1.5. This stands.
-It takes about 4% off the p99 excess of `flat-machines`, and 2 to 3% off the mean. Thirty other changes gained nothing that held, and we found no larger loss that a scheduler can remove.
+It took about 4% off the p99 excess of `flat-machines`, and 2 to 3% off the mean, but that was on top of [a fault in the relays](relays.md#only-a-chat-that-is-cut-off-asks-a-busy-helper). Without that fault, four fresh seeds on packets show no gain. Thirty other changes gained nothing that held, and we found no larger loss that a scheduler can remove.
 
 Figures are seconds of excess, as p99; mean, with no profile.
 

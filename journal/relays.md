@@ -93,7 +93,7 @@ these chatters only 0.4 of its 1 Gbit/s, and donors fetching popular slices took
 
 ## A busy helper still relays
 
-**Decision.** A helper fetches a slice that a neighbour needs relayed however busy its uplink is. Only the spreading of popular slices waits for an idle one. This stands.
+**Decision.** A helper fetches a slice that a neighbour needs relayed however busy its uplink is, but [only a chat that is cut off asks a busy one](#only-a-chat-that-is-cut-off-asks-a-busy-helper). The spreading of popular slices waits for an idle uplink. This stands.
 
 [A larger window in a crowd](the-receivers-rules.md#the-second-removal) had taken `walled-holders` from 64 to 78 s. It keeps every dialable uplink busy, and a helper whose load was over 0.7 ignored all wishes.
 So a chat that could reach no holder waited until some helper fell idle, however late it was. The helper's queue already ranks chats by urgency, and its debt already bounds what it fetches, so the load need not decide.
@@ -117,7 +117,7 @@ Its seed can be dialled, and is killed at the start. No turn was wrong or failed
 | simulated, before | 14.8; 5.7 | 11.1; 5.5 | 12.7; 5.0 |
 | simulated, after | 7.0; 2.8 | 9.0; 4.5 | 11.0; 4.2 |
 
-Chatters download about 6% more in that swarm. Elsewhere the change is within luck. These are simulated.
+Chatters download about 6% more in that swarm. In these others the change is within luck. These are simulated.
 
 | p99; mean excess | seeds | before | after |
 |---|--:|--:|--:|
@@ -126,3 +126,24 @@ Chatters download about 6% more in that swarm. Elsewhere the change is within lu
 | `launch-small` | 2 | 18.6; 5.6 | 19.9; 5.6 |
 | `real-day` | 3 | 15.1; 3.5 | 15.1; 3.5 |
 | the target's 200th worst turn at 400 s | 1 | 62.9 | 60.7 |
+
+## Only a chat that is cut off asks a busy helper
+
+**That rule, by itself, cost the main benchmark a seventh, and we shipped it without looking there.** It had passed five other scenarios and the target's front. Later changes were measured on top of it, so each seemed to gain.
+The final timing on kernel links came out worse than the one before, and [a bisection](the-slowest-turns.md#on-kernel-links) found it.
+
+A chat also asks for a relay when a slice merely comes slowly while some holder is out of reach. Busy helpers used to ignore those wishes, and now each took two uplinks for one delivery, in a crowd that is short of them.
+The helper cannot tell the two kinds of wish apart, but the chat can.
+
+| a chat asks a busy helper; simulated, p99; mean | `flat-machines`, seeds 9851 to 9853 | seeds 9851 to 9862 | `walled-holders`, seeds 501 and 502 | seeds 501 to 510 |
+|---|--:|--:|--:|--:|
+| always | 44.9; 25.9 | | 17.5 | 16.3; 6.0 |
+| if the slice has stalled | 45.1; 25.9 | | 31.7; 9.9 | |
+| if no neighbour supplies it | 40.2; 21.9 | | 27.7; 7.3 | |
+| **that, and every holder is out of reach** | **38.6; 22.0** | **39.5; 23.7** | **28.8; 7.5** | **23.5; 6.9** |
+| all three | 38.7; 21.8 | | 33.7; 9.9 | |
+| busy helpers ignore all wishes, as before | 37.5; 21.4 | 39.2; 23.4 | 64.3 | 67.4; 16.8 |
+
+So the narrow rule keeps most of the gain, and `flat-machines` is level with the old one. `home-links` gave 70.4; 35.6 against the old rule's 72.0; 35.2, on four seeds.
+On virtual packets it takes 13% off the p99 of `flat-machines`, on four seeds that did not choose it. On 40 drawn swarms (9901 on, `--max-gb 10`), simulated against the old rule, the p99 ratio is level, at 1.44, and **the mean ratio is 2% worse.**
+We took that cost for the swarms that are cut off. The target's front has not run with this rule.

@@ -61,7 +61,7 @@ The ratios of the sums are **0.42 for p99 and 0.58 for the mean,** where the aim
 The host was busy during seeds 9833 and 9834, which had lags of 8 ms for the new version and 5 for the old. The other runs had 1 to 3 ms, and the old version's waited somewhat more for a processor.
 The step from [0.57 and 0.63](where-the-time-goes.md#on-kernel-links) is not a paired figure, since those had other seeds. It includes [the interjections](interjections.md). In 159a2a0d a server's governor did not dip early, which 869ae955 undid.
 
-12c9242f, which [feeds idle uplinks](feeding-idle-uplinks.md), then ran in the same way on fresh seeds. No turn of 384 was wrong or failed. It lacks only [the leeway for near sources](near-sources.md) of the scheduler that shipped.
+12c9242f, which [feeds idle uplinks](feeding-idle-uplinks.md), then ran in the same way on fresh seeds. No turn of 384 was wrong or failed. It lacks [the leeway for near sources](near-sources.md), and has a loss that was mended afterwards.
 
 | p99; mean | 9891 | 9892 | 9893 | 9894 |
 |---|--:|--:|--:|--:|
@@ -74,12 +74,16 @@ The host was busy during 56a64e4b's last two runs, which lagged by 14 and 16 ms.
 **The two valid pairs give 0.56 and 0.70, so both aims are missed, by more than before.** With the void runs, which flatter us, it would be 0.48 and 0.62.
 
 **Part of that is a loss, which came with 6e6a4f2a,** where [a busy helper still relays](relays.md). From a4a0ec9d to 160a3940, on virtual packets, p99 rose by 16% and the mean by 15%. The simulation puts most of it on that one commit, and its efficiency fell from 89% to between 80 and 86.
-We did not try the later scheduler without that commit, nor find out why it costs this.
+[A narrower rule](relays.md#only-a-chat-that-is-cut-off-asks-a-busy-helper) ships, which has not run on kernel links.
 
 | p99; mean, on virtual packets | 9891 | 9892 | 9893 | 9894 |
 |---|--:|--:|--:|--:|
 | a4a0ec9d | 27.1; 14.7 | 50.4; 27.8 | 40.4; 24.1 | 58.5; 31.2 |
 | 160a3940 | 32.2; 17.0 | 59.7; 33.3 | 47.8; 28.2 | 65.8; 34.1 |
+| that, without 6e6a4f2a | 27.9; 14.8 | 48.2; 26.9 | 42.6; 24.6 | 59.2; 30.6 |
+| **that, with the narrower rule** | 27.9; 15.0 | 50.2; 27.6 | 42.9; 25.0 | 58.0; 31.1 |
+
+So on these four seeds [the feeding of idle uplinks](feeding-idle-uplinks.md) shows no gain over a4a0ec9d. Its own figures were taken on top of the loss.
 
 | simulated | 9851 | 9852 | 9853 |
 |---|--:|--:|--:|
