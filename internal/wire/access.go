@@ -8,8 +8,9 @@ import "net/netip"
 //
 // Version 14 is what 56a64e4b speaks.
 // Version 15 adds what testdata/frames-15.txt has beyond frames-14.txt, and messages that are interjected among weights.
+// Version 16 adds what testdata/frames-16.txt has beyond frames-15.txt.
 const (
-	Version = 15
+	Version = 16
 	// OldestVersion is the oldest protocol version that this one can talk to.
 	OldestVersion = 14
 )
