@@ -3,6 +3,7 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -84,6 +85,7 @@ func carryOver(t *testing.T, r recording) {
 	check(t, err)
 	r.chatter.beginChat("--offline").wantReply(r.want)
 	r.importer.beginChat("--offline").wantReply(r.want)
+	wantWords(t, r.chatter.run("list", "--offline"), "kept")
 
 	s := r.host(t)
 	if donor := r.donor.daemon("donate"); donor.ID != donorID { // its disk is in its settings, and its invite is a named one
@@ -91,6 +93,10 @@ func carryOver(t *testing.T, r recording) {
 	}
 	s.awaitCopies(1, 1)
 	r.donor.wantSameFiles(wire.Donor, donated)
+	for role, m := range map[wire.Role]*machine{wire.Chatter: r.chatter, wire.Donor: r.donor, wire.Seed: r.operator, wire.Tracker: r.operator} {
+		_, err := os.Stat(filepath.Join(m.data, role.String(), fmt.Sprint("format-", node.FolderFormat)))
+		check(t, err)
+	}
 	wantWords(t, r.donor.run("config", "max-upload"), "20Mbit")
 	for _, name := range []string{"invite.txt", "named-invite.txt"} {
 		newMachine(t).beginChat("--join", strings.TrimSpace(readRecorded(t, name))).wantReply(r.want)

@@ -86,6 +86,9 @@ func Identity(dir string) (wire.PeerID, error) {
 			return wire.PeerID{}, err
 		}
 		defer lock.Close()
+		if err := markFormat(dir); err != nil {
+			return wire.PeerID{}, err
+		}
 		key, err = readOrMakeKey(dir)
 	}
 	if err != nil {

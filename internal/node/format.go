@@ -11,14 +11,15 @@ import (
 )
 
 // FolderFormat is the version of the layout of a node's data folder. Raise it when older builds could no longer use
-// the folder.
+// the folder, would delete what this one keeps, or would take a file for something else.
 //
 //	1   one swarm's library beside the slices; such a folder has no mark
 //	2   a volunteer has a folder for each swarm (see package swarmdir)
+//	3   kept versions are recorded beside the slices, and a key's file may only point to the key
 //
 // The number only keeps older builds from using a newer folder. The code that upgrades a folder ignores it and looks
 // at the files themselves, so that it can resume after a crash.
-const FolderFormat = 2
+const FolderFormat = 3
 
 // formatPrefix begins the name of the file that records a folder's format. The number is in the name because a
 // name survives damage to a file's contents, and an empty file fits on a full disk.
@@ -48,7 +49,12 @@ func markFormat(dir string) error {
 	if err := CheckFormat(dir); err != nil {
 		return err
 	}
-	// The node can work without the format file, so a failure to write it is ignored. The next start tries again.
-	durable.CreateEmpty(filepath.Join(dir, formatPrefix+strconv.Itoa(FolderFormat)))
+	mark := filepath.Join(dir, formatPrefix+strconv.Itoa(FolderFormat))
+	if _, err := os.Stat(mark); err == nil {
+		return nil
+	}
+	// A folder that takes no empty file takes nothing else either, and a node can still run from it. So failures are ignored.
+	durable.CreateEmpty(mark)
+	_ = durable.SyncDir(dir)
 	return nil
 }

@@ -87,7 +87,7 @@ func TrimCache(dataDir, donorDir string, capBytes int64) error {
 		return err
 	}
 	defer lock.Close()
-	if err := CheckFormat(dataDir); err != nil {
+	if err := markFormat(dataDir); err != nil {
 		return err
 	}
 	opts := store.Options{CapBytes: capBytes, SiblingDir: filepath.Join(donorDir, SlicesDir), Models: modelsInUse(dataDir, "")}

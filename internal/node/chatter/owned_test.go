@@ -1,7 +1,6 @@
 package chatter_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -294,7 +293,7 @@ func TestAGuestSparesWhatTheOwnerMayHaveUsedWithAnEarlierVersionAfterOtherGuests
 	must(0, u.guestChat(u.model))(t)
 	// 9144a3cb left the first file. A still earlier version's chat only empties the second, if its weights are there already.
 	must(0, os.WriteFile(filepath.Join(u.cfg.DataDir, "owned", "watching"), nil, 0o600))(t)
-	must(0, os.WriteFile(filepath.Join(u.cfg.DataDir, fmt.Sprint("format-", node.FolderFormat)), nil, 0o600))(t)
+	must(0, os.WriteFile(filepath.Join(u.cfg.DataDir, "format-2"), nil, 0o600))(t)
 	u.restart()
 	before := u.held(s.Model)
 	_ = u.guestChat("other") // A refusal keeps the promise.
