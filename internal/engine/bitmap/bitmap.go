@@ -43,9 +43,17 @@ func Decode(file []byte) (*image.NRGBA, error) {
 	if err := Check(file); err != nil {
 		return nil, err
 	}
-	picture, err := imaging.Decode(bytes.NewReader(file), imaging.AutoOrientation(true))
+	picture, format, err := image.Decode(bytes.NewReader(file))
 	if err != nil {
 		return nil, damaged(err)
+	}
+	switch format {
+	case "jpeg":
+		picture = upright(picture, exifInJPEG(file))
+	case "png":
+		picture = upright(picture, exifInPNG(file))
+	case "webp":
+		picture = fromVideoRange(picture)
 	}
 	size := picture.Bounds().Size()
 	return imaging.Overlay(imaging.New(size.X, size.Y, color.White), picture, image.Point{}, 1), nil

@@ -2,6 +2,9 @@ package bitmap
 
 import (
 	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"hash/crc32"
 	"image"
 	"image/color"
 	"image/gif"
@@ -42,6 +45,54 @@ func TestABadPictureIsRefusedWithTheReason(t *testing.T) {
 	} {
 		if _, err := Decode(file); err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("got %v, want %q", err, reason)
+		}
+	}
+}
+
+func TestAnOrientationIsFoundWhereverAFileHasIt(t *testing.T) {
+	const upsideDown = "II\x2a\x00\x08\x00\x00\x00\x01\x00\x12\x01\x03\x00\x01\x00\x00\x00\x03\x00\x00\x00\x00\x00\x00\x00"
+	stored := image.NewGray(image.Rect(0, 0, 16, 16))
+	copy(stored.Pix, bytes.Repeat([]byte{255}, len(stored.Pix)/2))
+	var photo bytes.Buffer
+	_ = jpeg.Encode(&photo, stored, nil)
+	segment := func(data string) []byte { return append([]byte{0xff, 0xe1, 0, byte(len(data) + 2)}, data...) }
+	chunk := binary.BigEndian.AppendUint32([]byte("\x00\x00\x00\x1aeXIf"+upsideDown), crc32.ChecksumIEEE([]byte("eXIf"+upsideDown)))
+	const afterHeader = 33
+	for kind, file := range map[string][]byte{
+		"JPEG with XMP first": slices.Insert(photo.Bytes(), 2, slices.Concat(segment("http://ns.adobe.com/xap/1.0/\x00"), segment("Exif\x00\x00"+upsideDown))...),
+		"PNG":                 slices.Insert(asPNG(stored), afterHeader, chunk...),
+	} {
+		if seen, err := Decode(file); err != nil || seen.NRGBAAt(0, 0).R > 50 || seen.NRGBAAt(0, 15).R < 200 {
+			t.Errorf("a %s is not turned: %v", kind, err)
+		}
+	}
+}
+
+func FuzzOrientation(f *testing.F) {
+	f.Add([]byte("\xff\xd8\xff\xe1\x00\x22Exif\x00\x00MM\x00\x2a\xff\x00\x00\x08\x00\x01"))
+	f.Add([]byte("\x89PNG\r\n\x1a\n\xff\x00\x00\x00eXIfII\x2a\x00\x08\x00\x00\x00\xff\xff\x12\x01\x00\x00"))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		file = append(file, make([]byte, 8)...) // A file that has been decoded is longer than any signature.
+		for _, exif := range [][]byte{exifInJPEG(file), exifInPNG(file)} {
+			if size := upright(image.NewGray(image.Rect(0, 0, 2, 3)), exif).Bounds().Size(); size.X*size.Y != 6 {
+				t.Errorf("the picture has become %v", size)
+			}
+		}
+	})
+}
+
+func TestALossyWebPKeepsItsWhiteAndItsBlack(t *testing.T) {
+	for level, text := range map[uint8]string{
+		255: "UklGRiwAAABXRUJQVlA4ICAAAADQAQCdASpAADAAAAAAJaQAA8lomNNm4AD+/97c8AAAAA==",
+		0:   "UklGRiwAAABXRUJQVlA4ICAAAADQAQCdASpAADAAAAAAJaQAA8lomNNm4AD+/99u1AAAAA==",
+	} {
+		file, _ := base64.StdEncoding.DecodeString(text)
+		seen, err := Decode(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := seen.NRGBAAt(30, 30); got != (color.NRGBA{level, level, level, 255}) {
+			t.Errorf("level %d is seen as %v", level, got)
 		}
 	}
 }
