@@ -2,6 +2,8 @@ package openai
 
 import (
 	"encoding/json"
+	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -35,12 +37,14 @@ func newTextOdds(prompt string) oddsFormat {
 		likeliest := make([]map[string]float64, len(tokens))
 		offsets := make([]int, len(tokens))
 		for i, odds := range tokens {
-			texts[i] = string(odds.Bytes)
+			texts[i] = spell(odds.Bytes)
 			logProbs[i] = odds.LogProb
 			likeliest[i] = make(map[string]float64)
-			for _, candidate := range append(odds.Likeliest, odds.Candidate) {
-				likeliest[i][string(candidate.Bytes)] = candidate.LogProb
+			// Two tokens may have one text. It then stands for the chosen token, or else for the likelier.
+			for _, candidate := range slices.Backward(odds.Likeliest) {
+				likeliest[i][spell(candidate.Bytes)] = candidate.LogProb
 			}
+			likeliest[i][texts[i]] = odds.LogProb
 			offsets[i] = offset
 			for _, b := range odds.Bytes {
 				if utf8.RuneStart(b) {
@@ -50,4 +54,16 @@ func newTextOdds(prompt string) oddsFormat {
 		}
 		return api.Object{"tokens": texts, "token_logprobs": logProbs, "top_logprobs": likeliest, "text_offset": offsets}
 	}
+}
+
+// spell returns a token's text. One that has part of a character is written as OpenAI writes it, since JSON cannot carry such bytes.
+func spell(token []byte) string {
+	if utf8.Valid(token) {
+		return string(token)
+	}
+	spelling := []byte("bytes:")
+	for _, b := range token {
+		spelling = fmt.Appendf(spelling, `\x%02x`, b)
+	}
+	return string(spelling)
 }
