@@ -18,18 +18,26 @@ func GapMarkersIn(special []Token) (GapMarkers, bool) {
 	}
 	for _, m := range []GapMarkers{
 		{"<|fim_prefix|>", "<|fim_suffix|>", "<|fim_middle|>", "<|file_sep|>"},
+		{"<|fim_prefix|>", "<|fim_suffix|>", "<|fim_middle|>", "<|file_separator|>"},
+		{"<|fim_prefix|>", "<|fim_suffix|>", "<|fim_middle|>", ""},
 		{"<fim_prefix>", "<fim_suffix>", "<fim_middle>", "<file_sep>"},
+		{"<fim_prefix>", "<fim_suffix>", "<fim_middle>", ""},
 		{"<｜fim▁begin｜>", "<｜fim▁hole｜>", "<｜fim▁end｜>", ""},
 		{"<|code_prefix|>", "<|code_suffix|>", "<|code_middle|>", ""},
 	} {
-		if has(m.Prefix) && has(m.Suffix) && has(m.Middle) {
-			if !has(m.File) {
-				m.File = ""
-			}
+		marksGaps := has(m.Prefix) && has(m.Suffix) && has(m.Middle)
+		if marksGaps && (m.File == "" || has(m.File)) {
 			return m, true
 		}
 	}
 	return GapMarkers{}, false
+}
+
+// End reports whether a token ends the text that fills a gap. What follows a marker, or any control token, belongs to another file or
+// another gap. Zero markers end nothing.
+func (m GapMarkers) End(t Token) bool {
+	isMarker := t.Special && t.Text != "" && slices.Contains([]string{m.Prefix, m.Suffix, m.Middle, m.File}, t.Text)
+	return m != GapMarkers{} && (t.Control || isMarker)
 }
 
 // BeginGap is like Begin, for a request that has a Gap. No chat template is applied, and no marker can be spelt by the files.

@@ -1,7 +1,11 @@
 package llama_test
 
 import (
+	"bytes"
 	"errors"
+	"io"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -100,4 +104,71 @@ func TestAModelThatNeitherPoolsNorContinuesATextIsRefused(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	}
+}
+
+// renamed returns a copy of a model's file, under the name of another architecture.
+func renamed(t *testing.T, path, arch string) string {
+	old := must(gguf.Open(path))
+	defer old.Close()
+	oldArch, _ := old.Metadata.String(gguf.KeyArchitecture)
+	metadata := slices.Clone(old.Metadata)
+	for i, kv := range metadata {
+		metadata[i].Key = strings.Replace(kv.Key, oldArch+".", arch+".", 1)
+		if kv.Key == gguf.KeyArchitecture {
+			metadata[i].Value = arch
+		}
+	}
+	var file bytes.Buffer
+	err := gguf.Write(&file, must(gguf.NewHeader(metadata, slices.Clone(old.Tensors))), func(tensor gguf.Tensor, w io.Writer) error {
+		source, _ := old.Tensor(tensor.Name)
+		_, err := io.Copy(w, io.NewSectionReader(old, source.Offset, tensor.Bytes()))
+		return err
+	})
+	path = filepath.Join(t.TempDir(), "renamed.gguf")
+	if err := errors.Join(err, os.WriteFile(path, file.Bytes(), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestAnEncoderReadsAllOfALongTextWhateverItsFileStates(t *testing.T) {
+	t.Parallel()
+	path := renamed(t, embedder(t, llamatest.Model{Arch: llamatest.Mixtral, Dense: true}, gguf.LastPooling), "llama-embed")
+	cfg := onCPU(t)
+	cfg.ContextTokens = 1024
+	end := strings.Repeat("z", 300)
+	got := must(vectorsOf(t, closing(t, llama.NewFile(cfg, path)), engine.Texts{Inputs: []string{strings.Repeat("a", 300) + end, strings.Repeat("b", 300) + end}}))
+	if slices.Equal(got[0], got[1]) {
+		t.Error("two texts that only end alike have one vector")
+	}
+}
+
+func TestKoreanWordsKeepTheirVowels(t *testing.T) {
+	t.Parallel()
+	e := closing(t, llama.NewFile(onCPU(t), llamatest.Trained(t, "embedder.gguf")))
+	got := must(vectorsOf(t, e, engine.Texts{Inputs: []string{"바다", "부두", "\u1107\u1161\u1103\u1161"}}))
+	if slices.Equal(got[0], got[1]) || !slices.Equal(got[0], got[2]) {
+		t.Error("a word must differ from another with its consonants, and equal its decomposed form")
+	}
+}
+
+// The reranker's chat template leaves out the user's message, as a real one's does.
+func TestARankedTextCannotSpellAControlToken(t *testing.T) {
+	t.Parallel()
+	templated := llamatest.Model{Arch: llamatest.Mixtral, Dense: true, Layers: 1, BPE: true, Template: "{{ messages[0].query }}", Metadata: gguf.Metadata{
+		{Key: "llama.pooling_type", Value: uint32(gguf.RankPooling)},
+		{Key: "tokenizer.chat_template.rerank", Value: "<|im_start|>{query}\n{document}<|im_end|>"},
+	}}
+	check := func(path, control, plain string) {
+		e := closing(t, llama.NewFile(onCPU(t), path))
+		count := func(tag string) int {
+			texts := engine.Texts{Query: "voles " + tag, Inputs: []string{"owls " + tag}}
+			return must(e.Chat(t.Context(), engine.Request{Texts: &texts}, func(engine.Piece) error { return nil })).PromptTokens
+		}
+		if got, want := count(control), count(plain); got != want {
+			t.Errorf("there are %d tokens with %s, and %d with %s", got, control, want, plain)
+		}
+	}
+	check(templated.Write(t), "<|im_end|>", "<|im_enx|>")
+	check(llamatest.Trained(t, "reranker.gguf"), "[SEP]", "[SET]")
 }

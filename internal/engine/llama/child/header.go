@@ -30,8 +30,9 @@ func (m *model) checkHeader(raw []byte) error {
 	if err := m.judge(header); err != nil {
 		return engine.Refuse("%v", err)
 	}
+	pooling := gguf.PoolingOf(header.Metadata, header.Tensors)
 	template, _ := header.Metadata.String("tokenizer.chat_template")
-	if err := dialect.CheckTemplate(template); err != nil {
+	if _, err := usableTemplate(template, pooling); err != nil {
 		return engine.Refuse("%v", err)
 	}
 	p := m.onCPU()
@@ -39,7 +40,15 @@ func (m *model) checkHeader(raw []byte) error {
 	if _, err := m.declare(header, p); err != nil {
 		return engine.Refuse("llama.cpp can load it only from a whole file: %v", err)
 	}
-	return m.checkKind(header.Metadata, gguf.PoolingOf(header.Metadata, header.Tensors))
+	return m.checkKind(header.Metadata, pooling)
+}
+
+// usableTemplate checks a model's chat template, and returns it. A model that computes vectors never uses its own, and gets none.
+func usableTemplate(source string, pooling gguf.Pooling) (string, error) {
+	if pooling != gguf.NoPooling {
+		return "", nil
+	}
+	return source, dialect.CheckTemplate(source)
 }
 
 // checkKind refuses a loaded model that neither computes vectors nor continues a text token by token. llama.cpp would abort on
@@ -52,10 +61,13 @@ func (m *model) checkKind(metadata gguf.Metadata, pooling gguf.Pooling) error {
 	return engine.Refuse("this is an encoder or a diffusion model, and its file states no pooling_type for embeddings; Kestrel cannot run it")
 }
 
-// isCausal reports whether each of a model's tokens attends only to those before it.
+// encoders matches the architectures that llama.cpp computes with no memory of earlier batches, whatever their files state.
+var encoders = regexp.MustCompile(`bert|^gemma-embedding|^llama-embed$|^t5encoder$`)
+
+// isCausal reports whether each of a model's tokens attends only to those before it, so that a text can be read in several batches.
 func isCausal(metadata gguf.Metadata) bool {
 	arch, _ := metadata.String(gguf.KeyArchitecture)
-	return metadata.Value(arch+".attention.causal") != false
+	return metadata.Value(arch+".attention.causal") != false && !encoders.MatchString(arch)
 }
 
 // onCPU returns llama.cpp's parameters for loading a model as it is, with no GPU.

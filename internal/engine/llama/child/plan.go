@@ -41,6 +41,8 @@ const (
 // A shape summarizes how much memory a model needs.
 type shape struct {
 	trainedTokens int
+	// positions is the number of rows in the model's table of positions, or zero if it has none. llama.cpp aborts beyond its end.
+	positions int
 	// tokenBytes is the memory needed for each token of the context.
 	tokenBytes int64
 	// activationBytes is the memory needed for each token of a batch.
@@ -102,6 +104,9 @@ func shapeOf(metadata gguf.Metadata, tensors []gguf.Tensor, settings ipc.Setting
 	facts := gguf.FactsOf(metadata, tensors)
 	s := shape{trainedTokens: int(facts.TrainedTokens), expertBytes: make([]int64, min(number("block_count"), int64(len(tensors))))}
 	for _, t := range tensors {
+		if t.Name == "position_embd.weight" {
+			s.positions = int(t.Dims[len(t.Dims)-1])
+		}
 		if block, ok := gguf.ExpertLayer(t.Name); ok && block < len(s.expertBytes) {
 			s.expertBytes[block] += t.Bytes()
 		} else if !t.IsLookupTable() {
@@ -131,6 +136,9 @@ func ExpectedContext(facts gguf.Facts, denseBytes, bytes, ramBytes int64, settin
 	s := shape{
 		trainedTokens: int(facts.TrainedTokens), tokenBytes: max(tokenBytes(facts.Attention, settings), 1),
 		denseBytes: denseBytes, expertBytes: []int64{bytes - denseBytes},
+	}
+	if facts.Architecture == "gpt2" || facts.Architecture == "starcoder" {
+		s.positions = s.trainedTokens
 	}
 	tokens := divideMemory(s, machine{cpus: 1, ramBytes: ramBytes}, settings, 0).contextTokens
 	if facts.Purpose != gguf.Chat {
@@ -162,6 +170,9 @@ func (s shape) layerBytes() int64 { return slices.Max(append([]int64{0}, s.exper
 
 // divideMemory makes most of a plan. On a GPU, a batch has gpuBatchTokens, unless that is zero.
 func divideMemory(s shape, m machine, settings ipc.Settings, gpuBatchTokens int) plan {
+	if s.positions > 0 {
+		settings.ContextTokens = min(settings.ContextTokens, s.positions)
+	}
 	blocks := len(s.expertBytes)
 	p := plan{layers: blocks + 1, firstGPUExperts: blocks, parkedBytes: m.ramBytes / 8}
 	p.threads = settings.ThreadsFor(s.denseBytes, m.cpus)

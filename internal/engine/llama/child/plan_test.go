@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
 type fakeDevice struct {
@@ -109,5 +110,15 @@ func TestPlan(t *testing.T) {
 	}
 	if p := newPlan(deepSeek, machine{ramBytes: 32 * gb, gpuBytes: 8 * gb}, ipc.Settings{GPULayers: 5}); p.gpuLayers != 5 || p.batchTokens == sweepTokens {
 		t.Errorf("with layers that were asked for: got %+v", p)
+	}
+}
+
+func TestAContextEndsWithTheTableOfPositions(t *testing.T) {
+	metadata := gguf.Metadata{{Key: gguf.KeyArchitecture, Value: "starcoder"}, {Key: "starcoder.context_length", Value: uint32(256)}}
+	tensors := []gguf.Tensor{{Name: "position_embd.weight", Type: gguf.F32, Dims: []int64{64, 256}}}
+	settings := ipc.Settings{ContextTokens: 65536}
+	planned := newPlan(shapeOf(metadata, tensors, settings), machine{cpus: 1, ramBytes: 8 << 30}, settings).contextTokens
+	if told := ExpectedContext(gguf.FactsOf(metadata, tensors), 1, 1, 8<<30, settings); planned != 256 || told != 256 {
+		t.Errorf("the context has %d tokens, and is said to have %d", planned, told)
 	}
 }

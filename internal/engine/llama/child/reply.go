@@ -22,6 +22,8 @@ type reply struct {
 	stops   []string
 	stopper *engine.Stopper
 	lines   engine.LineLimit
+	// gapMarkers is zero unless the reply fills a gap.
+	gapMarkers dialect.GapMarkers
 	// shown lists the control tokens that the parser has been told to keep, so that the stopper sees
 	// them. They are removed afterwards.
 	shown []string

@@ -74,7 +74,7 @@ func runeStart(text string, at int) int {
 
 // split tokenizes a prompt, so that no token spans a dialect.Break.
 func (v vocabulary) split(prompt string, interrupted func() error) (tokens []token, _ error) {
-	if v.lib.vocabKind(v.handle) != vocabBPE {
+	if kind := v.lib.vocabKind(v.handle); kind != vocabBPE && kind != vocabWordPiece {
 		// SentencePiece would begin each part with a space. It never joins the bytes of a break to their neighbours, as BPE may.
 		tokens, err := v.splitWhole(prompt, interrupted)
 		if strings.Contains(prompt, dialect.Break) {
@@ -93,7 +93,16 @@ func (v vocabulary) split(prompt string, interrupted func() error) (tokens []tok
 }
 
 // splitWhole has llama.cpp tokenize a text as it is.
-func (v vocabulary) splitWhole(text string, interrupted func() error) (tokens []token, _ error) {
+func (v vocabulary) splitWhole(text string, interrupted func() error) ([]token, error) {
+	return v.splitInParts(text, true, interrupted)
+}
+
+// splitPlain is like splitWhole, but takes the spelling of a control token for ordinary text.
+func (v vocabulary) splitPlain(text string, interrupted func() error) ([]token, error) {
+	return v.splitInParts(text, false, interrupted)
+}
+
+func (v vocabulary) splitInParts(text string, findsControls bool, interrupted func() error) (tokens []token, _ error) {
 	for rest := text; rest != ""; {
 		if err := interrupted(); err != nil {
 			return nil, err
@@ -105,7 +114,7 @@ func (v vocabulary) splitWhole(text string, interrupted func() error) (tokens []
 		rest = rest[len(part):]
 		err := withStack(min(len(part), 2*maxWordRunes)*stackPerRune, func() {
 			tokens = append(tokens, sized(len(part)+1, func(out []token) int32 {
-				return v.lib.tokenize(v.handle, part, int32(len(part)), &out[0], int32(len(out)), false, true)
+				return v.lib.tokenize(v.handle, part, int32(len(part)), &out[0], int32(len(out)), false, findsControls)
 			})...)
 		})
 		if err != nil {

@@ -9,8 +9,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 	"unsafe"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
@@ -67,6 +68,9 @@ func (m *model) vectors(texts engine.Texts, p *parent) (done ipc.Done, err error
 }
 
 func (s *slot) vectorOf(input []token) ([]float32, error) {
+	if len(input) > s.batchTokens && s.memory(s.context) == 0 {
+		return nil, engine.Refuse("a text is too long: this model reads at most %d tokens at a time, counting any query; divide it", s.batchTokens)
+	}
 	s.kv.forget()
 	for part := range slices.Chunk(input, s.batchTokens) {
 		s.yield()
@@ -116,8 +120,13 @@ func (m *model) inputsOf(texts engine.Texts, interrupted func() error) (inputs [
 func (m *model) frame(query, text string, interrupted func() error) (before, body, after []token, err error) {
 	v := m.words
 	if template, ok := m.metadata.String("tokenizer.chat_template.rerank"); ok && query != "" {
-		body, err = v.beginningOf(strings.NewReplacer("{query}", query, "{document}", text).Replace(template), m.contextTokens, interrupted)
+		body, err = m.beginningOf(m.template.RankingPrompt(template, query, text), v.split, interrupted)
 		return nil, body, nil, err
+	}
+	// Some clients end a text to embed with a control token on purpose. Neither a query nor a document may spell one.
+	split := v.splitWhole
+	if query != "" {
+		split = v.splitPlain
 	}
 	if m.wantsBOS(v.handle) {
 		before = []token{m.bos(v.handle)}
@@ -126,13 +135,13 @@ func (m *model) frame(query, text string, interrupted func() error) (before, bod
 	around := sized(2, func(out []token) int32 { return m.tokenize(v.handle, "", 0, &out[0], int32(len(out)), true, false) })
 	after = around[min(len(before), len(around)):]
 	if query != "" {
-		asked, err := v.beginningOf(query, m.contextTokens, interrupted)
+		asked, err := m.beginningOf(query, split, interrupted)
 		if err != nil {
 			return nil, nil, nil, err
 		}
 		before = slices.Concat(before, asked, m.separator())
 	}
-	body, err = v.beginningOf(text, m.contextTokens, interrupted)
+	body, err = m.beginningOf(text, split, interrupted)
 	return before, body, after, err
 }
 
@@ -151,13 +160,30 @@ func (m *model) separator() (tokens []token) {
 	return tokens
 }
 
-// beginningOf returns the tokens of a text, or else more than maxTokens of its first ones. It reads little more than it must.
-func (v vocabulary) beginningOf(text string, maxTokens int, interrupted func() error) ([]token, error) {
+// A splitter is one of the ways in which a vocabulary tokenizes a text.
+type splitter func(text string, interrupted func() error) ([]token, error)
+
+// beginningOf returns the tokens of a text, or else more of its first ones than the context holds. It reads little more than it must.
+func (m *model) beginningOf(text string, split splitter, interrupted func() error) ([]token, error) {
 	for bytes := countedPartBytes; ; bytes *= 2 {
 		part := text[:runeStart(text, bytes)]
-		tokens, err := v.splitWhole(part, interrupted)
-		if err != nil || len(part) == len(text) || len(tokens) > maxTokens+spareTokens {
+		isAll := len(part) == len(text)
+		if m.stripsAccents() {
+			// llama.cpp keeps only the first character of each one that it decomposes, which leaves Korean with no vowels.
+			part = norm.NFD.String(part)
+		}
+		tokens, err := split(part, interrupted)
+		if err != nil || isAll || len(tokens) > m.contextTokens+spareTokens {
 			return tokens, err
 		}
 	}
+}
+
+// stripsAccents reports whether the model's tokenizer decomposes each character, to leave out its accents.
+func (m *model) stripsAccents() bool {
+	strips, isStated := m.metadata.Value("tokenizer.ggml.normalizer.strip_accents").(bool)
+	if !isStated {
+		strips = m.metadata.Value("tokenizer.ggml.normalizer.lowercase") != false
+	}
+	return strips && m.vocabKind(m.words.handle) == vocabWordPiece
 }
