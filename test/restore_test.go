@@ -27,7 +27,7 @@ func (s *swarm) heard(m *machine, role wire.Role) catalog.Catalog {
 	return c
 }
 
-func TestHostIsEnoughAfterARestore(t *testing.T) {
+func TestARestoredHostServesTheSwarmsChangesAndSignsAfterCatchUp(t *testing.T) {
 	t.Parallel()
 	for name, lost := range map[string][]string{
 		"with the seed's key":               {"operator", "seed/library", "tracker/library"},
@@ -55,17 +55,21 @@ func TestHostIsEnoughAfterARestore(t *testing.T) {
 			}
 			check(t, os.CopyFS(folder, os.DirFS(backup)))
 			host := s.operator.daemon("host")
-			eventually(t, "the folder has the changes, and lists its seed", func() bool {
-				return s.catalog().Version >= last && slices.Equal(s.catalog().Seeds, []wire.PeerID{s.seed.ID}) == withSeedsKey
+			eventually(t, "the server has the changes", func() bool {
+				return s.heard(s.operator, wire.Tracker).Version == last && strings.Contains(host.stderr.String(), "behind the swarm")
 			})
-			ban := s.operator.begin("ban", "203.0.113.0/24")
-			ban.succeed()
-			wantWords(t, host.stderr.String()+ban.stderr.String(), "looks restored", "catch-up --dry-run")
+			if withSeedsKey {
+				s.volunteer().beginChat().wantReply(s.want)
+			}
+			s.operator.begin("ban", "203.0.113.0/24").fail("behind the swarm", "catch-up")
+			wantWords(t, s.operator.run("catch-up"), "+ ban of 198.51.100.0/24", "- model other")
+			eventually(t, "the folder lists its seed", func() bool { return slices.Equal(s.catalog().Seeds, []wire.PeerID{s.seed.ID}) == withSeedsKey })
+			s.operator.run("ban", "203.0.113.0/24")
 			eventually(t, "the donor has both bans", func() bool { return len(s.heard(volunteer, wire.Donor).BannedNetworks) == 2 })
 			if _, back := s.heard(volunteer, wire.Donor).Named("other"); back {
 				t.Error("the withdrawal has been undone")
 			}
-			wantWords(t, s.operator.run("catch-up"), "+ ban of 198.51.100.0/24", "- model other")
+			s.volunteer().beginChat().wantReply(s.want)
 		})
 	}
 }
@@ -117,7 +121,7 @@ func TestHostIsEnoughAfterARollbackAndSignsForNoRevokedPublisher(t *testing.T) {
 
 	s.operator.daemon("host")
 	witness.donate(2)
-	eventually(t, "the folder has the revocation", func() bool { return s.catalog().Stamp() == last })
+	eventually(t, "the seed has the revocation", func() bool { return s.heard(s.operator, wire.Seed).Stamp() == last })
 	alice.begin("withdraw", model).fail()
 	s.volunteer().beginChat().wantReply(s.want)
 	s.operator.begin("ban", "198.51.100.0/24").fail("behind the swarm", "catch-up")
@@ -151,7 +155,7 @@ func TestATheftWhileTheServerIsOffRaisesTheAlarmAndIsUndone(t *testing.T) {
 				s.seed.kill()
 				s.tracker.kill()
 				host := s.operator.daemon("host", "--new-swarm")
-				eventually(t, "the copy has heard from the swarm", func() bool { return !publish.JustRestored(folderOf(t, s.operator)) })
+				s.awaitCatalog()
 				host.kill()
 				s.startTracker()
 			}
@@ -162,10 +166,13 @@ func TestATheftWhileTheServerIsOffRaisesTheAlarmAndIsUndone(t *testing.T) {
 			s.tracker.kill()
 
 			s.seed = s.operator.daemon("host")
-			eventually(t, "the folder has the change", func() bool { return len(s.catalog().Models) == 0 })
+			eventually(t, "the seed has the change", func() bool { return len(s.heard(s.operator, wire.Seed).Models) == 0 })
 			s.awaitSeedHealth("behind the swarm")
 			s.operator.begin("ban", "198.51.100.0/24").fail("behind the swarm", "catch-up", "rotate-key --stolen")
 			s.awaitSeedHealth("rotate-key --stolen")
+			if len(s.catalog().Models) == 0 {
+				t.Error("the folder has taken the thief's change")
+			}
 			s.operator.run("rotate-key", "--stolen")
 			s.operator.run("ban", "203.0.113.0/24")
 			if c := s.catalog(); len(c.Models) != 1 || len(c.BannedNetworks) != 1 || folderOf(t, s.operator).CheckCurrent() != nil {

@@ -19,10 +19,9 @@ func newCatchUpCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "catch-up",
 		Short: "Give a restored operator's folder the swarm's newer changes",
-		Long: `After a restore from a backup or a snapshot, kestrel host takes the swarm's newer changes by itself. Catch-up
-prints those, and accepts them as yours. After a snapshot, nothing else is signed until then. It also mends a
-folder that host cannot, such as one that has changes of its own. Start kestrel host first, and wait until
-volunteers have connected.
+		Long: `After a restore from a backup or a snapshot, kestrel host serves the swarm's newer changes, but nothing is
+signed until you have accepted them. Catch-up prints those, and accepts them as yours. Start kestrel host
+first, and wait until volunteers have connected.
 
 If you have signed changes in the restored folder meanwhile, catch-up joins them with the swarm's. Where both
 have replaced or withdrawn the same model, the swarm's change stays. Joining needs the root key if both have

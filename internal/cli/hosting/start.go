@@ -131,9 +131,8 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	cfg.Hosting.OnThisMachine = dir.HasNode(wire.Chatter, wire.Donor)
 	cfg.Hosting.Advertised = addr
 	cfg.Listen = withSeedPort(cfg.Listen, addr)
-	// A seed by itself may run from a copy of a folder that is still in use, and its operator should hear that the copy is stale.
 	isHost := cfg.BesideTracker != wire.PeerID{}
-	starting := &startup{folder: folder, log: cfg.Log, justRestored: publish.JustRestored(folder), borneOut: cfg.NewSwarm, nonce: c.Nonce}
+	starting := &startup{folder: folder, log: cfg.Log, borneOut: cfg.NewSwarm, nonce: c.Nonce}
 	enlist := func() error {
 		if !slices.Contains(c.Seeds, id) || addr != c.SeedAddrs[id] {
 			replaced := formerly
@@ -146,15 +145,7 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 				cfg.Log.Warn("this is taken for a second seed, so the first stays listed and trusted; if that is gone, remove it",
 					"command", fmt.Sprintf("kestrel seeds --remove %x", formerly[:]))
 			}
-			if isHost {
-				starting.take(folder, id)
-			}
-			err = folder.ListSeed(id, replaced, advertise)
-			if errors.Is(err, publish.ErrBehind) {
-				// The seed must run, because it is how a restored folder hears from the swarm.
-				cfg.Log.Error("this seed's id and address are not in the catalogue; start it again once the operator's folder has caught up", "error", err)
-				return nil
-			} else if err != nil {
+			if err := folder.ListSeed(id, replaced, advertise); err != nil {
 				return fmt.Errorf("cannot add this seed to the swarm's catalogue: %w", err)
 			}
 		}
@@ -171,7 +162,14 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	needNotHear := slices.Contains(c.Seeds, id) || byHand != ""
 	enlistsNow := noSigner != nil || (undecided == nil && (needNotHear || hasHeardSwarm(folder)))
 	if enlistsNow {
-		cfg.Enlist = enlist
+		cfg.Enlist = func() error {
+			err := enlist()
+			if errors.Is(err, publish.ErrBehind) { // The seed must run, because it is how a restored folder hears from the swarm.
+				enlistsNow = false
+				return nil
+			}
+			return err
+		}
 	}
 	seed, err := node.StartSeed(ctx, cfg)
 	if err != nil {
@@ -179,7 +177,6 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	}
 	seed.Go(func(ctx context.Context) { hearWhileShutOut(ctx, dir, seed) })
 	if isHost {
-		seed.Go(func(ctx context.Context) { starting.followSwarm(ctx, seed) })
 		seed.Go(func(ctx context.Context) { starting.awaitWitnesses(ctx, seed) })
 	}
 	if isHost || !folder.MayBeOld() {
@@ -188,7 +185,7 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	if enlistsNow {
 		return seed, nil
 	}
-	cfg.Log.Warn("this seed has a new id, and signs that into the catalogue once the volunteers have had time to reconnect", "within", CatchUpPatience)
+	cfg.Log.Warn("this seed has a new id or address, and signs that into the catalogue once the volunteers have had time to reconnect", "within", CatchUpPatience)
 	swarm.AskOnlyIf(func() bool { return seed.Paused() == nil })
 	seed.Go(func(ctx context.Context) {
 		for deadline := time.Now().Add(CatchUpPatience); byHand == "" && !hasHeardSwarm(folder) && time.Now().Before(deadline); {
@@ -204,8 +201,12 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 			_, _ = seed.Metadata().Offer(copied.Envelope) // A forged one is dropped.
 		}
 		const retryAfter = 5 * time.Second
+		var logged string
 		for err := enlist(); err != nil; err = enlist() {
-			cfg.Log.Error("nobody uses this seed yet", "error", err)
+			if err.Error() != logged {
+				logged = err.Error()
+				cfg.Log.Error("nobody uses this seed yet; it goes on trying to sign itself in", "error", err)
+			}
 			if errors.Is(err, publish.ErrSeedBanned) || !ctxtime.Sleep(ctx, retryAfter) {
 				return
 			}

@@ -80,11 +80,8 @@ func problemOf(member node.Member) string {
 		}
 	case *node.Seed:
 		// The swarm's catalogue may not list the tracker of a folder that is behind, and that is then why none answers.
-		switch err := n.CheckOperator(); {
-		case errors.Is(err, publish.ErrUnexplained):
-			return err.Error()
-		case errors.Is(err, publish.ErrBehind):
-			return publish.ErrBehind.Error()
+		if errors.Is(n.CheckOperator(), publish.ErrBehind) {
+			return publish.ErrBehind.Error() + "; `kestrel catch-up --dry-run` shows them. If they are yours, run `kestrel catch-up`, and otherwise `kestrel rotate-key --stolen`"
 		}
 		return cmp.Or(problemOfPeer(n.Peer), problemOfSeed(n))
 	case *node.Donor:
@@ -121,6 +118,8 @@ func problemOfSeed(n *node.Seed) string {
 	switch err := n.CheckOperator(); {
 	case err != nil && !errors.Is(err, publish.ErrBehind):
 		return "the operator's catalogue cannot be read"
+	case !n.Metadata().Catalog().IsOperator(n.Self().ID):
+		return "the swarm's catalogue does not list this seed, so nobody uses it; the log says why"
 	case n.LacksRecords():
 		return "the files with a model's hashes are damaged or missing; publish it again"
 	case n.Origin().Damaged() > 0:

@@ -90,6 +90,10 @@ type Catalog struct {
 	// Retired names the latest versions of models that have been replaced or withdrawn, the oldest first. See HasSuccessor.
 	Retired []RetiredVersion `json:"retired,omitempty"`
 
+	// WithdrawnTexts has what the operator had set for each of the latest withdrawn names, so that a restored folder can give it
+	// to a model that is published again.
+	WithdrawnTexts map[string]About `json:"withdrawn_texts,omitempty"`
+
 	// HeldBack names versions of models that the operator has published, but that this catalogue leaves
 	// out because no seed is running.
 	HeldBack []manifest.Hash `json:"held_back,omitempty"`

@@ -118,7 +118,7 @@ func (c Catalog) Follows(old Catalog) bool {
 	if c.Version <= old.Version {
 		return c.Stamp() == old.Stamp()
 	}
-	if c.dismisses(old.Charter) {
+	if c.Dismisses(old.Charter) {
 		return true
 	}
 	if old.ListsTheft(c.Key) { // A move from an old backup appoints such a key for a later epoch.

@@ -10,7 +10,8 @@ import (
 // holds only for the era after its own. So the root key ends one by going on two eras later, where no successor can outbid it.
 const eraEpochs = 1 << 20
 
-func (c Charter) era() uint64 { return c.Epoch / eraEpochs }
+// Era returns the number of the charter's era.
+func (c Charter) Era() uint64 { return c.Epoch / eraEpochs }
 
 // Holder returns the key that signs the charter.
 func (c Charter) Holder() Key {
@@ -20,15 +21,17 @@ func (c Charter) Holder() Key {
 	return c.Root
 }
 
-// WithSuccessor returns the root key's next charter, which names a successor, or none if that is zero. It ends any earlier appointment.
-func (c Charter) WithSuccessor(successor Key) Charter {
-	switch {
-	case c.Appointment != nil:
-		c.Epoch = (c.era() + 1) * eraEpochs
-	case c.Successor != Key{}:
-		c.Epoch = (c.era() + 2) * eraEpochs
-	default:
-		c.Epoch++
+// WithSuccessor returns the root key's next charter, which names a successor, or none if that is zero. It ends the appointment that c
+// or any of the others has made. A removal also ends one that was made in their eras, and that none of them shows.
+func (c Charter) WithSuccessor(successor Key, others ...Charter) Charter {
+	c.Epoch++
+	for _, known := range slices.Concat(others, []Charter{c}) {
+		switch {
+		case known.Appointment != nil:
+			c.Epoch = max(c.Epoch, (known.Era()+1)*eraEpochs)
+		case known.Successor != Key{}, successor == Key{}:
+			c.Epoch = max(c.Epoch, (known.Era()+2)*eraEpochs)
+		}
 	}
 	c.Successor = successor
 	c.Appointment = nil
@@ -38,14 +41,14 @@ func (c Charter) WithSuccessor(successor Key) Charter {
 // TakenOver returns the first charter of the successor that c names.
 func (c Catalog) TakenOver() Charter {
 	next := c.Charter
-	next.Epoch = (c.era() + 1) * eraEpochs
+	next.Epoch = (c.Era() + 1) * eraEpochs
 	next.Appointment = &c.SealedCharter
 	return next
 }
 
-// dismisses reports whether other is a successor's charter, and the root key has ended that appointment by c.
-func (c Charter) dismisses(other Charter) bool {
-	return other.Appointment != nil && c.era() > other.era()
+// Dismisses reports whether other is a successor's charter, and the root key has ended that appointment by c.
+func (c Charter) Dismisses(other Charter) bool {
+	return other.Appointment != nil && c.Era() > other.Era()
 }
 
 // openCharter decodes a sealed charter, and reports whether the root key that it names has signed it, or has appointed its signer.
@@ -60,6 +63,6 @@ func openCharter(sealed dsse.Envelope) (c Charter, genuine bool) {
 	byRoot := decode(*c.Appointment, charterType, &named) && signedBy(*c.Appointment, c.Root) && named.Root == c.Root
 	appointed := byRoot && named.Successor == c.Successor && c.Successor != Key{}
 	// A theft that is dated later would have nodes refuse the root key's charters.
-	inItsEra := c.era() == named.era()+1 && !slices.ContainsFunc(c.Thefts, func(theft Theft) bool { return theft.Epoch > c.Epoch })
+	inItsEra := c.Era() == named.Era()+1 && !slices.ContainsFunc(c.Thefts, func(theft Theft) bool { return theft.Epoch > c.Epoch })
 	return c, appointed && inItsEra
 }

@@ -83,6 +83,46 @@ func (d *draft) describe(entry *catalog.Model) {
 	}
 }
 
+// maxWithdrawnTextBytes limits Catalog.WithdrawnTexts. The folder's own records have the texts of names that were withdrawn before those.
+const maxWithdrawnTextBytes = 64 << 10
+
+// noteWithdrawnTexts brings the draft's WithdrawnTexts up to date with its retired versions.
+func (d *draft) noteWithdrawnTexts() {
+	texts := make(map[string]catalog.About)
+	room := maxWithdrawnTextBytes
+	for _, r := range slices.Backward(d.Retired) {
+		_, listed := d.Named(r.Name)
+		if _, noted := texts[r.Name]; noted || listed {
+			continue
+		}
+		said, known := d.WithdrawnTexts[r.Name]
+		if _, justWithdrawn := d.parent.Named(r.Name); justWithdrawn && !known {
+			said = d.folder.names.saidOf(d.parent, r.Name)
+			known = true
+		}
+		if size := len(said.Description) + len(said.License); known && size <= room {
+			texts[r.Name] = said
+			room -= size
+		}
+	}
+	d.WithdrawnTexts = texts
+}
+
+// mergeWithdrawnTexts returns the texts of the names that either side of a join has withdrawn.
+func mergeWithdrawnTexts(base, ours, theirs catalog.Catalog) map[string]catalog.About {
+	merged := make(map[string]catalog.About)
+	for _, side := range []catalog.Catalog{ours, theirs} {
+		for name := range side.WithdrawnTexts {
+			said := func(c catalog.Catalog) catalog.About {
+				entry, _ := c.Named(name)
+				return cmp.Or(c.WithdrawnTexts[name], markedTexts(entry))
+			}
+			merged[name] = mergeAbout(said(base), said(ours), said(theirs))
+		}
+	}
+	return merged
+}
+
 // mergeTexts gives the version that wins a join its description and its licence, each by itself. What the operator has set for the
 // name on either side stays, and the swarm's if on both. Any other text is that very version's.
 func mergeTexts(m *catalog.Model, base, ours, theirs catalog.Catalog) {

@@ -77,3 +77,21 @@ func TestMarkingALicenceThatAnEarlierBuildSetIsNoChange(t *testing.T) {
 	must(hearing(restored, swarm).CatchUp(Unchosen, false))
 	wantAbout(t, restored, catalog.About{License: "corrected"})
 }
+
+func TestARestoredFolderKnowsTheTextsOfAModelThatWasWithdrawnSince(t *testing.T) {
+	for _, joins := range []bool{false, true} {
+		swarm := newFolder(t)
+		publishUnder(t, swarm, 1, "file's")
+		check(t, swarm.Describe("m", func(about *catalog.About) { about.License = "mistaken" }))
+		f := hearing(backUp(t, swarm), swarm)
+		want := catalog.About{License: "set"}
+		if joins {
+			check(t, f.Describe("m", setDescription))
+			setDescription(&want)
+		}
+		check(t, swarm.Describe("m", setLicense), swarm.Withdraw("m"))
+		must(f.CatchUp(Unchosen, false))
+		publishUnder(t, f, 1, "file's")
+		wantAbout(t, f, want)
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -51,9 +52,9 @@ type CaughtUp struct {
 // catalogue that descends from both, and has the changes that keep selects. That needs the root key if
 // both sides have a new charter, or if the folder lacks the newest signing key.
 func (f *Folder) CatchUp(keep Side, dryRun bool) (CaughtUp, error) {
-	done, err := catchUp(f, keep, dryRun, func(*draft, []byte) error { return nil })
+	done, err := catchUp(f, keep, dryRun)
 	if err == nil {
-		err = review(f, &done, keep, dryRun)
+		err = settleFollowed(f, &done, keep, dryRun)
 	}
 	if err == nil && done.WasBehind && !dryRun {
 		// A catalogue that was taken as it is may not list the operator's invite. If the folder lacks the signing key
@@ -68,8 +69,7 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (CaughtUp, error) {
 	return done, err
 }
 
-// catchUp calls approve just before it changes anything, with the swarm's envelope if that is to be taken as it is.
-func catchUp(f *Folder, keep Side, dryRun bool, approve func(d *draft, envelope []byte) error) (done CaughtUp, _ error) {
+func catchUp(f *Folder, keep Side, dryRun bool) (done CaughtUp, _ error) {
 	var named catalog.Stamp
 	if !slices.Contains([]Side{Unchosen, Both, Mine, Swarms}, keep) {
 		if named.UnmarshalText([]byte(keep)) != nil {
@@ -82,6 +82,9 @@ func catchUp(f *Folder, keep Side, dryRun bool, approve func(d *draft, envelope 
 		ahead := aheadOf(d.parent, copies)
 		if len(ahead) == 0 {
 			return errUnchanged
+		}
+		if err := checkStillAppointed(d.parent, ahead); err != nil {
+			return err
 		}
 		inForce := withoutRetired(d.parent, ahead)
 		switch {
@@ -138,13 +141,7 @@ func catchUp(f *Folder, keep Side, dryRun bool, approve func(d *draft, envelope 
 		case question != nil:
 			return question
 		case merelyBehind:
-			if err := approve(d, ahead[0].Envelope); err != nil {
-				return err
-			}
 			return d.adopt(ahead[0])
-		}
-		if err := approve(d, nil); err != nil {
-			return err
 		}
 		if err := d.sealJoinedCharter(ahead, keep); err != nil {
 			return err
@@ -180,10 +177,16 @@ func (d *draft) revokeAgain(joined, base, theirs catalog.Access) catalog.Access 
 	return joined
 }
 
+// theftAnswerBytes is the room that a charter needs in order to name every model as genuine.
+const theftAnswerBytes = 2 * catalog.MaxModels * len(manifest.Hash{}) * 2
+
 // adopt makes a copy the folder's catalogue. It returns errUnchanged if that works, since nothing is
 // left to sign.
 func (d *draft) adopt(newer verifiedCopy) error {
 	f := d.folder
+	if len(newer.Envelope) > catalog.MaxBytes-theftAnswerBytes {
+		return errors.New("the swarm's catalogue is not taken, because it is too long to leave room for the answer to a theft; if a thief has padded it, run `kestrel rotate-key --stolen`")
+	}
 	if err := errors.Join(f.names.rememberUnlisted(d.parent, newer.Catalog), f.names.noteTextsOfNewVersions(d.parent, newer.Catalog)); err != nil {
 		return err
 	}
@@ -280,6 +283,11 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		if byThief := keep == Swarms && copies[0].ListsTheft(theirs.Key); byThief {
 			retired = joined.Retired
 			donors = joined.Access
+		}
+		takenOverSince := keep == Swarms && joined.Appointment != nil && theirs.Appointment == nil && theirs.Successor == joined.Successor
+		if takenOverSince { // The other side's servers are gone, and only the first root key could sign its charter again.
+			theirs.Catalog = withServersOf(joined, theirs.Catalog)
+			removedTrackers = nil
 		}
 		joined = merge(base, joined, theirs.Catalog)
 		joined.Retired = retired

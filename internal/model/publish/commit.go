@@ -37,9 +37,8 @@ type draft struct {
 	confirmed bool
 	// precautions are those that CatchUp must keep.
 	precautions precautions
-	// unconfirmed, heard and released are as in provenance.
+	// unconfirmed and released are as in provenance.
 	unconfirmed bool
-	heard       bool
 	released    []manifest.Hash
 	milestones  milestones
 	// everConfirmed is what the function of that name returns for the parent. Only CatchUp sets it.
@@ -94,9 +93,6 @@ func (f *Folder) update(edit func(*draft) error) error {
 	if err == nil && someRefuse {
 		f.warn(ErrRetiredKey)
 	}
-	if _, _, pending := f.History.unreviewed(); err == nil && pending {
-		f.warn(ErrUnreviewed)
-	}
 	return err
 }
 
@@ -109,10 +105,10 @@ func (f *Folder) restrict(edit func(*draft) error) error {
 }
 
 // renewDiscard carries the parent's discard on, for as long as the draft's ancestors reach back to it. Beyond that, a donor could
-// take the draft in place of a catalogue that it does not descend from, whose models the operator has never discarded.
+// take the draft in place of a catalogue that it does not descend from, whose models the operator has never discarded. So could
+// one that follows a successor, once the draft has begun a new era.
 func (d *draft) renewDiscard() {
-	_, unreviewed, _ := d.folder.History.unreviewed() // Nobody has asked this folder for a discard that came with those changes.
-	if d.parent.DiscardsRetired() && max(d.Ancestors[0].Version, unreviewed.Version+1) <= d.milestones.Discarded {
+	if d.parent.DiscardsRetired() && d.Ancestors[0].Version <= d.milestones.Discarded && d.Era() == d.parent.Era() {
 		d.DiscardIn = d.Version
 	}
 }
@@ -124,6 +120,10 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		return err
 	}
 	return f.locked(func() error {
+		if err := unfollow(f); err != nil {
+			return err
+		}
+		f.notes.finishSaving()
 		envelope, parent, err := f.read()
 		if err != nil {
 			return err
@@ -137,7 +137,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		own := f.notes.own()
 		d := &draft{
 			folder: f, parent: parent, parentEnvelope: envelope,
-			restored: f.notes.restoredWith(parent), precautions: own.Precautions, unconfirmed: own.Unconfirmed, heard: own.Heard, released: own.Released,
+			restored: f.notes.restoredWith(parent), precautions: own.Precautions, unconfirmed: own.Unconfirmed, released: own.Released,
 			milestones: f.notes.milestonesUpTo(parent),
 		}
 		// The draft is decoded again, so that it shares no list with its parent.
@@ -159,6 +159,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		d.precautions.keepThoseIn(d.Catalog)
 		d.noteWithdrawals(d.parent)
 		retire(&d.Catalog, d.parent.Models...)
+		d.noteWithdrawnTexts()
 		d.HeldBack = nil // The folder's own catalogue is never an interim one.
 		d.HeldBackNames = nil
 		d.HeldBackAfter = 0
@@ -191,7 +192,14 @@ func (d *draft) sign() (_ []byte, err error) {
 			return nil, err
 		}
 	}
-	return d.Sign(signer)
+	signed, err := d.Sign(signer)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := catalog.Verify(signed, d.Root); err != nil {
+		return nil, fmt.Errorf("nothing was changed, because no member could read the result: %w", err)
+	}
+	return signed, nil
 }
 
 // maxModelBytes limits the models' entries together, so that a catalogue always has room for every ban, and for the answer to a theft.
@@ -219,6 +227,7 @@ func (d *draft) save(signed []byte) error {
 			return err
 		}
 	}
+	f.notes.noteComing(d.provenance(), signed, f.History.path(d.parent.Stamp()))
 	if err := durable.WriteFile(f.path(catalogFile), signed, 0o644); err != nil {
 		if now, _ := os.ReadFile(f.path(catalogFile)); bytes.Equal(now, signed) {
 			return fmt.Errorf("the change is signed and in effect, but may not survive a power cut; check the disk, and run the command again: %w", err)

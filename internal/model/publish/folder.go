@@ -69,7 +69,7 @@ type Folder struct {
 	copies func() []Copy
 	// check may refuse any change. See WithCheck.
 	check func() error
-	// permit may refuse a change of the catalogue that it is given. See ErrUnexplained and Submit.
+	// permit may refuse a change of the catalogue that it is given. See Submit.
 	permit func(catalog.Catalog) error
 	// warn reports what the operator should know of a change that has succeeded. See WithWarnings.
 	warn func(error)
@@ -88,7 +88,7 @@ func folderAt(dir string) *Folder {
 		models:    modelDir(filepath.Join(dir, ModelsDir)),
 
 		copies: func() []Copy { return nil }, check: func() error { return nil }, warn: func(error) {},
-		permit: func(catalog.Catalog) error { return history.checkExplained() },
+		permit: func(catalog.Catalog) error { return history.checkNotFollowed() },
 	}
 }
 

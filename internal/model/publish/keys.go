@@ -8,7 +8,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -136,16 +135,10 @@ func (f *Folder) RotateStolenKey() error {
 			return fmt.Errorf("nothing was changed, because %s has changes that %s lacks, and they would be undone. "+
 				"If they are yours, copy the first over the second, and otherwise delete the first. Then run this command again", f.path(spareFile), catalogFile)
 		}
-		if err := f.History.checkUnreviewedAreRecent(); err != nil {
+		if err := errors.Join(f.History.checkNotFollowed(), checkStillAppointed(d.parent, aheadOf(d.parent, copies))); err != nil {
 			return err
 		}
-		d.undoUnreviewed()
-		if undone := without(changes(d.parent, d.Catalog), "- "+discardFact); len(undone) > 0 {
-			d.after = append(d.after, func() error {
-				f.warn(fmt.Errorf("it has undone what host took from the swarm; make again whichever of that was yours: %s", strings.Join(undone, "; ")))
-				return nil
-			})
-		}
+		d.noteDisowned(aheadOf(d.parent, copies))
 		charter := d.charterAfterTheft(copies)
 		if len(d.parent.Thefts) == 0 {
 			// 82c33128 listed a donor's revoked id only among the other keys, which after a theft no longer shuts it out.
@@ -155,6 +148,19 @@ func (f *Folder) RotateStolenKey() error {
 		d.restored = catalog.Stamp{}
 		return d.recharterWithNewKey(charter)
 	})
+}
+
+// noteDisowned records as retired the versions that only the swarm's copies list, as far as there is room. Some may be the
+// operator's or a publisher's, from after a backup, and the advice before a discard must be able to name those.
+func (d *draft) noteDisowned(copies []verifiedCopy) {
+	for _, theirs := range copies {
+		for _, m := range theirs.Models {
+			_, listed := d.Model(m.ID())
+			if _, known := d.RetiredVersion(m.Manifest); !listed && !known && len(d.Retired) < catalog.MaxRetired {
+				d.Retired = append(d.Retired, catalog.RetiredVersion{Name: m.Name, Manifest: m.Manifest})
+			}
+		}
+	}
 }
 
 // NodeKeys names the tracker and the seed of one data folder.
@@ -187,7 +193,8 @@ func (d *draft) charterAfterTheft(copies []Copy) catalog.Charter {
 	c := d.parent
 	charters := []catalog.Charter{c.Charter}
 	next := c.Charter
-	for _, theirs := range slices.Backward(aheadOf(c, copies)) {
+	ahead := aheadOf(c, copies)
+	for i, theirs := range slices.Backward(ahead) {
 		charters = append(charters, theirs.Charter)
 		base, found := d.folder.History.commonAncestor(c, theirs.Catalog, d.restored)
 		if !found {
@@ -201,7 +208,20 @@ func (d *draft) charterAfterTheft(copies []Copy) catalog.Charter {
 		if d.folder.History.mayHaveHad(c, theirs.Charter) {
 			base = theirs.Catalog
 		}
+		// What an older copy's charter has brought in, a later one that descends from that charter may have taken out again.
+		for _, merged := range slices.Backward(ahead[i+1:]) {
+			if fork := merged.Fork(theirs.Catalog); merged.Epoch > base.Epoch && fork.Version/catalog.EpochVersions == merged.Epoch {
+				base = merged.Catalog
+			}
+		}
 		next = mergeCharters(base.Charter, next, theirs.Charter)
+	}
+	// The root key begins an era in order to end an appointment, which no earlier charter may bring back.
+	for _, other := range charters {
+		if other.Appointment == nil && other.Era() == next.Era() && other.Era() > c.Era() {
+			next.Successor = other.Successor
+			next.Appointment = nil
+		}
 	}
 	next.Epoch++
 	var genuine []manifest.Hash

@@ -100,6 +100,7 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	maps.DeleteFunc(c.SeedAddrs, func(id wire.PeerID, _ string) bool { return !slices.Contains(c.Seeds, id) })
 
 	c.Retired = mergeRetired(base, ours, theirs)
+	c.WithdrawnTexts = mergeWithdrawnTexts(base, ours, theirs)
 	own := weightsByName(ours)
 	other := weightsByName(theirs)
 	models := mergeMaps(weightsByName(base), own, other)

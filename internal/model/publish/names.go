@@ -86,6 +86,9 @@ func (n nameFile) entriesOf(c catalog.Catalog, name string) (entries []catalog.M
 
 // saidOf returns the texts that Describe has set for the latest released version of a name.
 func (n nameFile) saidOf(c catalog.Catalog, name string) catalog.About {
+	if said, withdrawn := c.WithdrawnTexts[name]; withdrawn {
+		return said
+	}
 	earlier := n.entriesOf(c, name)
 	if len(earlier) == 0 {
 		return catalog.About{}

@@ -3,6 +3,7 @@ package publish
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,8 +28,6 @@ type provenance struct {
 	Precautions precautions `json:"precautions,omitzero"`
 	// Unconfirmed means that no change since the restore was made with a tracker's word that the folder is current.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
-	// Heard means that a server has run from the folder since the restore, and has heard from the swarm.
-	Heard bool `json:"heard,omitempty"`
 	// Released lists the current versions that this very folder has released, and that so did not come with a backup.
 	Released []manifest.Hash `json:"released,omitempty"`
 	milestones
@@ -55,6 +54,9 @@ func (n provenanceNotes) milestonesUpTo(current catalog.Catalog) milestones {
 }
 
 func (n provenanceNotes) saved() (p provenance, readable bool) {
+	if p, arrived := n.coming(); arrived {
+		return p, true
+	}
 	text, _ := os.ReadFile(n.path)
 	err := json.Unmarshal(text, &p)
 	return p, err == nil
@@ -63,22 +65,6 @@ func (n provenanceNotes) saved() (p provenance, readable bool) {
 // MayBeOld reports whether the folder has been restored or copied, and has not made a change since with a tracker's word
 // that it is current.
 func (f *Folder) MayBeOld() bool { return settledProvenance(f).Unconfirmed }
-
-// JustRestored reports whether the folder may be old, and has yet to hear from the swarm. See NoteHeard.
-func JustRestored(f *Folder) bool {
-	own := settledProvenance(f)
-	return own.Unconfirmed && !own.Heard
-}
-
-// NoteHeard records that a folder which was just restored has heard from the swarm. A moved server may make no change for months,
-// and its move must not explain a thief's changes for that long.
-func NoteHeard(f *Folder) error {
-	return f.commit(catalog.CheckRewritable, func(d *draft) error {
-		d.heard = true
-		f.notes.noteSaved(d.provenance())
-		return errUnchanged
-	})
-}
 
 // settledProvenance is own, for a caller that does not hold the folder's lock. While a command has saved the catalogue but not
 // yet its provenance, the folder looks restored, so that answer is asked for again once the command has finished.
@@ -96,7 +82,7 @@ func settledProvenance(f *Folder) provenance {
 // own returns what the folder itself has noted, and not what came with a backup.
 func (n provenanceNotes) own() provenance {
 	p, readable := n.saved()
-	if !readable || p.SavedNs != n.catalogChangedNs() {
+	if !readable || p.SavedNs != changedNs(n.catalogPath) {
 		return provenance{Unconfirmed: true}
 	}
 	return p
@@ -109,7 +95,7 @@ func (n provenanceNotes) restoredWith(current catalog.Catalog) catalog.Stamp {
 	switch {
 	case !readable:
 		return current.Stamp()
-	case p.SavedNs == n.catalogChangedNs():
+	case p.SavedNs == changedNs(n.catalogPath):
 		return p.Restored
 	case p.Restored == catalog.Stamp{}, p.Restored == current.Stamp():
 		return current.Stamp()
@@ -124,19 +110,62 @@ var restoredTwice = catalog.Stamp{Digest: 1}
 // provenance returns what the folder is to note once the draft has been saved.
 func (d *draft) provenance() provenance {
 	released := slices.DeleteFunc(slices.Clone(d.released), func(h manifest.Hash) bool { return !d.IsReleased(h.ModelID()) })
-	return provenance{Restored: d.restored, Precautions: d.precautions, Unconfirmed: d.unconfirmed, Heard: d.heard, Released: released, milestones: d.milestones}
+	return provenance{Restored: d.restored, Precautions: d.precautions, Unconfirmed: d.unconfirmed, Released: released, milestones: d.milestones}
 }
 
-// noteSaved records that the folder itself has just saved its catalogue.
+// noteSaved records that the folder itself has just saved its catalogue. Without the record, the folder only looks restored.
 func (n provenanceNotes) noteSaved(p provenance) {
-	p.SavedNs = n.catalogChangedNs()
-	text, _ := json.Marshal(p)
-	_ = durable.Mkdir(filepath.Dir(n.path), 0o755)
-	_ = os.WriteFile(n.path, text, 0o644)
+	p.SavedNs = changedNs(n.catalogPath)
+	if writeNote(n.path, p) == nil {
+		_ = os.Remove(n.path + comingSuffix)
+	}
 }
 
-func (n provenanceNotes) catalogChangedNs() int64 {
-	file, err := os.Open(n.catalogPath)
+// comingSuffix ends the name of the file that holds a comingProvenance.
+const comingSuffix = ".next"
+
+// A comingProvenance is noted before a catalogue is saved, for a command that is killed before noteSaved. The catalogue's file has
+// no time of change yet, so that of another file shows whether the folder has been copied.
+type comingProvenance struct {
+	Provenance provenance    `json:"provenance"`
+	Envelope   manifest.Hash `json:"envelope"`
+	// Witness is the name of the other file, in the history.
+	Witness   string `json:"witness"`
+	WitnessNs int64  `json:"witness_ns"`
+}
+
+func (n provenanceNotes) noteComing(p provenance, envelope []byte, witnessPath string) {
+	_ = writeNote(n.path+comingSuffix, comingProvenance{p, manifest.Sum(envelope), filepath.Base(witnessPath), changedNs(witnessPath)})
+}
+
+// coming returns the provenance that noteComing has recorded, and reports whether this very folder has then saved that catalogue.
+func (n provenanceNotes) coming() (_ provenance, arrived bool) {
+	var note comingProvenance
+	text, _ := os.ReadFile(n.path + comingSuffix) // A file that cannot be read is no JSON.
+	if json.Unmarshal(text, &note) != nil {
+		return provenance{}, false
+	}
+	envelope, _ := os.ReadFile(n.catalogPath) // One that cannot be read has another hash.
+	note.Provenance.SavedNs = changedNs(n.catalogPath)
+	isOriginal := note.WitnessNs != 0 && note.WitnessNs == changedNs(filepath.Join(filepath.Dir(n.path), note.Witness))
+	return note.Provenance, isOriginal && note.Envelope == manifest.Sum(envelope)
+}
+
+// finishSaving makes the note that a killed command has left out. The caller must hold the folder's lock.
+func (n provenanceNotes) finishSaving() {
+	if p, arrived := n.coming(); arrived {
+		n.noteSaved(p)
+	}
+}
+
+func writeNote(path string, note any) error {
+	text, _ := json.Marshal(note) // A note has only texts and numbers.
+	return errors.Join(durable.Mkdir(filepath.Dir(path), 0o755), durable.WriteFile(path, text, 0o644))
+}
+
+// changedNs returns a file's time of change, or zero if it cannot be opened.
+func changedNs(path string) int64 {
+	file, err := os.Open(path)
 	if err != nil {
 		return 0
 	}

@@ -14,22 +14,50 @@ import (
 // NameSuccessor uses the root key to let another key take the swarm over, or none if that is zero. It ends any earlier appointment.
 // That overrules a successor who has taken over, so the folder need not have what that one has signed.
 func NameSuccessor(f *Folder, successor catalog.Key) error {
+	var takeovers []catalog.Charter
+	own, _ := f.Catalog() // The change fails by itself if that cannot be read.
 	copies := slices.DeleteFunc(f.copies(), func(c Copy) bool {
-		theirs, _ := catalog.Inspect(c.Envelope) // One that is not genuine is ignored in any case.
+		theirs, _ := catalog.Verify(c.Envelope, own.Root) // One that is not genuine is ignored in any case.
+		if theirs.Appointment != nil && !own.Dismisses(theirs.Charter) {
+			takeovers = append(takeovers, theirs.Charter)
+		}
 		return theirs.Appointment != nil
 	})
 	return f.WithCopies(func() []Copy { return copies }).update(func(d *draft) error {
 		if root, err := loadKey(f.rootPath); err == nil && d.Appointment != nil && root.Key() == d.Successor {
 			return errors.New("only the swarm's first root key can name a successor; to hand the swarm on, give away a backup with your own root.pem")
 		}
-		if d.Successor == successor && d.Appointment == nil {
+		// A removal is signed even if the folder names nobody, since it may be older than an appointment.
+		if named := successor != (catalog.Key{}); named && d.Successor == successor && d.Appointment == nil && takeovers == nil {
 			return errUnchanged
 		}
 		if d.Appointment != nil {
-			return d.recharterWithNewKey(d.WithSuccessor(successor))
+			return d.recharterWithNewKey(d.WithSuccessor(successor, takeovers...))
 		}
-		return d.recharter(d.WithSuccessor(successor))
+		return d.recharter(d.WithSuccessor(successor, takeovers...))
 	})
+}
+
+// checkStillAppointed returns an error if ours is a successor's catalogue, and one of the copies has ended that appointment.
+func checkStillAppointed(ours catalog.Catalog, copies []verifiedCopy) error {
+	for _, theirs := range copies {
+		if theirs.Dismisses(ours.Charter) {
+			return errors.New("the swarm's first root key has ended this successor's appointment, so nothing can be signed here; " +
+				"stop `kestrel host`, move the folder operator away, and join again with an invite from the operator")
+		}
+	}
+	return nil
+}
+
+// withServersOf returns c with the appointment, the trackers and the seeds of a successor's catalogue.
+func withServersOf(successors, c catalog.Catalog) catalog.Catalog {
+	c.Appointment = successors.Appointment
+	c.Epoch = successors.Epoch
+	c.Key = successors.Key
+	c.Trackers = successors.Trackers
+	c.Seeds = successors.Seeds
+	c.SeedAddrs = successors.SeedAddrs
+	return c
 }
 
 // SuccessorKey returns the key in a file, which it makes if there is none.

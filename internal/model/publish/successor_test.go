@@ -69,3 +69,75 @@ func TestASuccessorsCharterMustKeepToItsAppointment(t *testing.T) {
 		}
 	}
 }
+
+// appointed returns a folder that has named a successor, and that one's key.
+func appointed(t *testing.T, f *Folder) catalog.Signer {
+	key := catalog.NewSigner()
+	check(t, NameSuccessor(f, key.Key()))
+	return key
+}
+
+func TestEndingAnAppointmentEndsADiscard(t *testing.T) {
+	for _, next := range []catalog.Key{{}, {1}} {
+		f := newPublicFolder(t)
+		appointed(t, f)
+		check(t, f.DiscardRetired(), NameSuccessor(f, next))
+		if must(f.Catalog()).DiscardsRetired() {
+			t.Error("the discard covers what the successor has published")
+		}
+	}
+}
+
+func TestABackupFromBeforeAnAppointmentCanEndIt(t *testing.T) {
+	for earlierOnes := range 2 {
+		f := newPublicFolder(t)
+		backup := backUp(t, f)
+		for range earlierOnes {
+			appointed(t, f)
+		}
+		heir := must(takeOver(t, f, appointed(t, f)))
+		if earlierOnes > 0 {
+			backup = hearing(backup, heir)
+		}
+		check(t, NameSuccessor(backup, catalog.Key{}))
+		if !must(backup.Catalog()).Follows(must(heir.Catalog())) {
+			t.Errorf("after %d earlier successors, the takeover stands", earlierOnes)
+		}
+	}
+}
+
+func TestARemovedSuccessorIsToldSoAndSignsNothing(t *testing.T) {
+	f := newPublicFolder(t)
+	heir := hearing(must(takeOver(t, f, appointed(t, f))), f)
+	was := must(heir.Catalog()).Stamp()
+	check(t, NameSuccessor(f, catalog.Key{}))
+	_, err := heir.CatchUp(Unchosen, false)
+	if err == nil || heir.RotateStolenKey() == nil || must(heir.Catalog()).Stamp() != was {
+		t.Errorf("catching up gives %v", err)
+	}
+}
+
+func TestTheAnswerToATheftAppointsNoRemovedSuccessor(t *testing.T) {
+	f := newPublicFolder(t)
+	backup := backUp(t, f)
+	appointed(t, f)
+	check(t, addTracker(f, 7))
+	thief := backUp(t, f)
+	check(t, thief.Ban(nil, networks("10.0.0.0/8")), f.SetTrackers(must(backup.Catalog()).Trackers), NameSuccessor(f, catalog.Key{}))
+	check(t, hearing(backup, thief, f).RotateStolenKey())
+	if c := must(backup.Catalog()); c.Successor != (catalog.Key{}) || slices.Contains(trackerIDs(c), 7) {
+		t.Errorf("the successor is %v, and the trackers are %v", c.Successor, trackerIDs(c))
+	}
+}
+
+func TestASuccessorThatMissedATheftKeepsTheSwarmsSideAndItsServer(t *testing.T) {
+	f := newPublicFolder(t)
+	bad := publishTiny(t, f, "bad", 1)
+	heir := must(takeOver(t, f, appointed(t, f)))
+	check(t, f.Withdraw("bad"), f.RotateStolenKey())
+	must(hearing(heir, f).CatchUp(Swarms, false))
+	c := must(heir.Catalog())
+	if !c.Withdraws(bad) || !c.Follows(must(f.Catalog())) || !slices.Equal(trackerIDs(c), []byte{5}) || !slices.Equal(c.Seeds, []wire.PeerID{{6}}) {
+		t.Errorf("the swarm's side has changed by %q", changes(must(f.Catalog()), c))
+	}
+}

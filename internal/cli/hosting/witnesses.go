@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"strings"
 	"sync"
 	"time"
 
@@ -17,17 +16,14 @@ import (
 
 // A startup is a server's doubt about its own folder. Nothing tells a restart from a rollback of the disk, so every start counts as a
 // restore, until the swarm has borne the folder out or the operator has said there who may do what, which draws a new Catalog.Nonce.
-// Until then the server signs for no publisher, and takes any newer catalogue. From then on, falling behind is the sign of a stolen key.
+// Until then the server signs for no publisher.
 type startup struct {
 	folder *publish.Folder
 	log    *slog.Logger
-	// justRestored means that this is the first start to hear from the swarm since the folder was copied. Only that explains
-	// the changes that it takes, and only until it has been borne out.
-	justRestored bool
 
 	mu       sync.Mutex
 	borneOut bool
-	// nonce is that of the catalogue which the folder had at the start, or has since taken from the swarm.
+	// nonce is that of the catalogue which the folder had at the start.
 	nonce string
 }
 
@@ -56,9 +52,6 @@ func (s *startup) hearWitnesses(ctx context.Context, seed *node.Seed) bool {
 	borneOut := s.borneOut
 	s.mu.Unlock()
 	isFresh := seed.TrackerClient().Fresh()
-	if isFresh && publish.JustRestored(s.folder) {
-		_ = publish.NoteHeard(s.folder) // A folder that cannot be written takes no changes either.
-	}
 	if borneOut || !isFresh {
 		return borneOut
 	}
@@ -109,38 +102,4 @@ func (s *startup) checkKnowsPublishers(ctx context.Context, seed *node.Seed) err
 		return errors.New("it has restarted, and signs for nobody until two donors are online, or " + remedy)
 	}
 	return nil
-}
-
-// followSwarm gives a folder that is in doubt each newer catalogue that its seed hears of, until ctx ends.
-func (s *startup) followSwarm(ctx context.Context, seed *node.Seed) {
-	heard := func() (copies []publish.Copy) {
-		for _, envelope := range append(seed.Metadata().Rivals(), seed.Metadata().Envelope()) {
-			copies = append(copies, publish.Copy{Envelope: envelope})
-		}
-		return copies
-	}
-	for range seed.Metadata().Watch(ctx) {
-		s.take(s.folder.WithCopies(heard), seed.Self().ID)
-	}
-}
-
-// take gives a folder that is in doubt the newest of its copies of the catalogue.
-func (s *startup) take(folder *publish.Folder, seed wire.PeerID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.doubts() {
-		return
-	}
-	// The seed reports a folder that stays behind, and how to mend that.
-	if done, err := publish.FollowSwarm(folder, seed, s.justRestored && !s.borneOut); err == nil && done.WasBehind {
-		c, _ := folder.Catalog() // It has just been saved.
-		s.nonce = c.Nonce
-		changes := strings.Join(done.Folder, "; ")
-		if alarm := folder.CheckCurrent(); errors.Is(alarm, publish.ErrUnexplained) {
-			s.log.Error(alarm.Error(), "changes", changes)
-			return
-		}
-		s.log.Warn("the operator's folder looks restored, so it has taken the swarm's newer changes; if they are not yours, run `kestrel rotate-key --stolen`",
-			"changes", changes)
-	}
 }

@@ -1,0 +1,102 @@
+package publish
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+)
+
+// This file migrates a folder in which the server of ed313c81 has put the swarm's catalogue in the place of the operator's.
+
+// These files, in the history, hold the folder's catalogue from before the changes that it has followed, and from after them.
+const (
+	beforeFile = "unreviewed-before"
+	afterFile  = "unreviewed-after"
+	alarmFile  = "unreviewed-alarm"
+)
+
+// errFollowed is the ErrBehind of a folder that has signed on top of changes which the operator has never accepted.
+var errFollowed = fmt.Errorf("%w: an earlier kestrel took some from the swarm, and you have not accepted them; `kestrel catch-up --dry-run` shows them. "+
+	"If they are yours, run `kestrel catch-up`. If not, run `kestrel catch-up --keep mine`, and then `kestrel rotate-key --stolen`", ErrBehind)
+
+// followed returns the catalogues in beforeFile and afterFile, and reports whether both are there.
+func (h History) followed() (before, after verifiedCopy, found bool) {
+	var beforeErr, afterErr error
+	before.Envelope, _ = os.ReadFile(h.file(beforeFile)) // A missing file fails its inspection.
+	after.Envelope, _ = os.ReadFile(h.file(afterFile))
+	before.Catalog, beforeErr = catalog.Inspect(before.Envelope)
+	after.Catalog, afterErr = catalog.Inspect(after.Envelope)
+	return before, after, beforeErr == nil && afterErr == nil
+}
+
+func (h History) checkNotFollowed() error {
+	if _, _, found := h.followed(); found {
+		return errFollowed
+	}
+	return nil
+}
+
+func (h History) forgetFollowed() error {
+	return errors.Join(removeIfThere(h.file(afterFile)), removeIfThere(h.file(beforeFile)), removeIfThere(h.file(alarmFile)))
+}
+
+// unfollow gives the folder its own catalogue back, unless it has signed another since. The nodes still have the swarm's. The
+// caller must hold the folder's lock.
+func unfollow(f *Folder) error {
+	before, after, found := f.History.followed()
+	if !found {
+		return nil
+	}
+	if current, err := f.Catalog(); err != nil || !after.Follows(current) {
+		return err
+	}
+	for _, name := range []string{spareFile, catalogFile} {
+		if err := durable.WriteFile(f.path(name), before.Envelope, 0o644); err != nil {
+			return err
+		}
+	}
+	return f.History.forgetFollowed()
+}
+
+// settleFollowed accepts the followed changes on which the folder has signed, or takes them out if only its own are kept. It adds them to done.
+func settleFollowed(f *Folder, done *CaughtUp, keep Side, dryRun bool) error {
+	before, after, found := f.History.followed()
+	if !found {
+		return nil
+	}
+	done.WasBehind = true
+	return f.commit(catalog.CheckRewritable, func(d *draft) error {
+		if keep != Mine {
+			done.Folder = append(changes(before.Catalog, after.Catalog), done.Folder...)
+			if dryRun {
+				return errUnchanged
+			}
+			if err := f.History.forgetFollowed(); err != nil {
+				return err
+			}
+			return errUnchanged
+		}
+		own := d.precautions.addTo(merge(after.Catalog, d.Catalog, before.Catalog))
+		own.Charter = d.Charter
+		own.SealedCharter = d.SealedCharter
+		own.Ancestors = d.Ancestors
+		own.MoreAncestors = d.MoreAncestors
+		for batch := range own.Batches {
+			if !slices.Contains(own.Invites, batch) && !slices.Contains(own.Revoked, batch) {
+				delete(own.Batches, batch)
+			}
+		}
+		own.Access = own.WithRevokedDonorsOf(catalog.Access{RevokedDonors: d.RevokedSince(after.Access), Generations: d.Generations})
+		d.Catalog = own
+		d.after = append(d.after, f.History.forgetFollowed)
+		done.Swarm = append(done.Swarm, changes(d.parent, d.Catalog)...)
+		if dryRun {
+			return errUnchanged
+		}
+		return nil
+	})
+}
