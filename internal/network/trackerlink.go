@@ -49,6 +49,8 @@ type TrackerUser interface {
 type TrackerLink struct {
 	host  *Host
 	hurry chan struct{}
+	// reprobe makes a dial that is under way repeat its probe.
+	reprobe chan struct{}
 	// relisted is signalled when the tracker's current addresses change.
 	relisted chan struct{}
 	// policy decides when to dial the tracker again. Only Run uses it.
@@ -83,6 +85,7 @@ type TrackerLink struct {
 func (h *Host) LinkTo(tracker wire.Peer) *TrackerLink {
 	l := &TrackerLink{host: h, tracker: tracker, policy: newRedialPolicy()}
 	l.hurry = make(chan struct{}, 1)
+	l.reprobe = make(chan struct{}, 1)
 	l.relisted = make(chan struct{}, 1)
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -118,11 +121,14 @@ func addrsBeyond(addrs, others []string) []string {
 	return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return slices.Contains(others, addr) })
 }
 
-// Hurry makes the link dial the tracker now, if it is waiting to try again.
+// Hurry makes the link dial the tracker now, if it is waiting to try again. If it is waiting for the answer to a probe, it repeats
+// that, since the tracker may have come back meanwhile.
 func (l *TrackerLink) Hurry() {
-	select {
-	case l.hurry <- struct{}{}:
-	default:
+	for _, wake := range []chan struct{}{l.hurry, l.reprobe} {
+		select {
+		case wake <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -295,11 +301,24 @@ func (l *TrackerLink) resume(ctx context.Context, id wire.PeerID, ticket *transp
 	if err := l.host.edge.Connect(ctx, Attempt{Remote: id, RoundTrips: 1}); err != nil {
 		return nil, err
 	}
+	go l.repeatProbes(ctx, ticket)
 	p, err := l.host.sockets.DialSession(ctx, ticket)
 	if errors.Is(err, datagram.ErrTicketExpired) {
 		l.setTicket(nil, nil)
 	}
 	return p, err
+}
+
+// repeatProbes sends a ticket's probe again at each Hurry, until ctx ends.
+func (l *TrackerLink) repeatProbes(ctx context.Context, ticket *transport.SessionTicket) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.reprobe:
+			l.host.sockets.RepeatProbe(ticket)
+		}
+	}
 }
 
 // runSession runs a session on p until it ends. If it was ended in order to switch

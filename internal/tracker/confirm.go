@@ -16,8 +16,11 @@ type certainty struct {
 	doubtsSeedsUntil time.Time
 	// wokeAt is when the tracker last noticed that it had stood still for long.
 	wokeAt time.Time
-	// hadSeed means that a seed's word has counted since the tracker started or woke.
-	hadSeed bool
+	// donorsWithSeed is how many donors were in touch when a seed whose word counts last spoke, since the tracker started or woke.
+	donorsWithSeed int
+	// hadMostEnrolled means that most of the enrolled donors have been in touch at once, or that none was enrolled.
+	hadMostEnrolled bool
+	claims          claims
 	// hadDonorsAt is when enough donors were last in touch to confirm the catalogue without a seed.
 	hadDonorsAt time.Time
 	// confirmedVersion is the latest version that the tracker has been sure of, and onConfirmed is told of each.
@@ -29,28 +32,35 @@ type certainty struct {
 type witnesses struct {
 	// caughtUp means that the donors have had their time to reconnect.
 	caughtUp bool
-	// seed means that a seed is in touch, and has no newer catalogue.
+	// seed means that the seed in whose folder the operator signs is in touch, and has no newer catalogue.
 	seed bool
+	// seedHeardAt is when a seed last spoke.
+	seedHeardAt time.Time
 	// donors counts the donors that are in touch, counted those whose copies count, and networks the networks that those are in.
 	donors, counted, networks int
 	// enrolled is how many donors the catalogue enrols.
 	enrolled int
-	// onlyTracker means that the catalogue lists this tracker and no other, so that every change is sent here.
+	// onlyTracker means that the catalogue lists this tracker and no other, so that every change is sent here or to its donors.
 	onlyTracker bool
+	// takenOver means that a successor signs the catalogue.
+	takenOver bool
 }
 
 // standForSwarm reports whether so many donors are in touch that they are unlikely all to have missed a change.
 func (w witnesses) standForSwarm() bool {
 	if w.enrolled > 0 {
-		return w.counted >= wire.Floor && 2*w.counted > w.enrolled
+		return w.counted >= wire.Floor && !w.lackMostEnrolled()
 	}
 	return w.networks >= manyNetworks
 }
 
+// lackMostEnrolled reports whether donors are enrolled, and half of them or more are away.
+func (w witnesses) lackMostEnrolled() bool { return w.enrolled > 0 && 2*w.counted <= w.enrolled }
+
 // noteWaking records that the tracker has stood still. Its sessions may have died meanwhile, which takes wire.Silence to show.
 func (c *certainty) noteWaking(now time.Time) {
 	c.wokeAt = now
-	c.hadSeed = false
+	c.donorsWithSeed = 0
 }
 
 // sure reports whether the catalogue is confirmed. It must be called at every tick.
@@ -58,13 +68,20 @@ func (c *certainty) sure(now time.Time, w witnesses) bool {
 	if now.Sub(c.wokeAt) < wire.Silence {
 		return false
 	}
+	c.hadMostEnrolled = c.hadMostEnrolled || !w.lackMostEnrolled()
 	// No single member ends the wait, since it may have been away for as long as the tracker.
-	if w.caughtUp && w.donors > 1 {
+	if w.caughtUp && w.donors > 1 && c.hadMostEnrolled {
 		c.doubtsSeedsUntil = time.Time{}
 	}
-	bySeed := w.seed && !now.Before(c.doubtsSeedsUntil)
-	c.hadSeed = c.hadSeed || bySeed
-	hearsEveryChange := w.onlyTracker && c.hadSeed && w.donors > 0
+	// A successor began from what a few members told it, so no wait makes its word good.
+	doubtsSeed := now.Before(c.doubtsSeedsUntil) || (w.takenOver && !c.hadMostEnrolled)
+	bySeed := w.seed && !doubtsSeed
+	// A donor's silence shows sooner than a seed's, so the donors are counted only when the seed has just spoken.
+	if bySeed && now.Sub(w.seedHeardAt) <= time.Second {
+		c.donorsWithSeed = w.donors
+	}
+	// Donors that have gone with the seed may be beyond a cut, where they take its changes.
+	hearsEveryChange := w.onlyTracker && c.donorsWithSeed > 0 && w.donors >= c.donorsWithSeed
 	if hearsEveryChange || w.standForSwarm() {
 		c.hadDonorsAt = now
 	}
@@ -77,10 +94,13 @@ func (t *Tracker) confirmCatalog(now time.Time) {
 	trackers := t.cfg.Metadata.Catalog().Trackers
 	w := witnesses{
 		caughtUp: t.state.Ready, networks: t.index.Counted().Networks(), enrolled: t.enrolled,
-		onlyTracker: len(trackers) == 1 && trackers[0].ID == t.id,
+		onlyTracker: len(trackers) == 1 && trackers[0].ID == t.id, seed: t.hasSigningSeed(),
+		takenOver: t.cfg.Metadata.Catalog().Appointment != nil,
 	}
 	for seed := range t.index.Seeds() {
-		w.seed = w.seed || t.sessions[seed.ID].version <= t.state.CatalogVersion
+		if heard := t.sessions[seed.ID].heard; heard.After(w.seedHeardAt) {
+			w.seedHeardAt = heard
+		}
 	}
 	for _, p := range t.index.Donors() {
 		if p.Quiet() {
@@ -92,8 +112,26 @@ func (t *Tracker) confirmCatalog(now time.Time) {
 		}
 	}
 	unrivalled := t.cfg.Metadata.Rival() == nil || t.cfg.Metadata.RivalIsRetired()
-	t.setConfirmed(t.certainty.sure(now, w) && unrivalled)
+	outdated := t.certainty.claims.stand(now, t.state.CatalogVersion)
+	t.setConfirmed(t.certainty.sure(now, w) && unrivalled && !outdated)
 	t.tellOfConfirmation()
+}
+
+// hasSigningSeed reports whether the seed in whose folder the operator signs is in touch, and has no newer catalogue.
+// A seed in a copied folder may be that one, after a move, or a spare. So it counts only together with every other seed.
+func (t *Tracker) hasSigningSeed() bool {
+	agreeing := 0
+	for seed := range t.index.Seeds() {
+		s := t.sessions[seed.ID]
+		if s.version > t.state.CatalogVersion {
+			continue
+		}
+		if !s.secondhand {
+			return true
+		}
+		agreeing++
+	}
+	return agreeing > 0 && agreeing >= len(t.cfg.Metadata.Catalog().Seeds)
 }
 
 // tellOfConfirmation feeds Confirmations. It must be called whenever the state's version changes, or becomes confirmed.

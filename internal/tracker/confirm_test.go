@@ -1,11 +1,16 @@
 package tracker_test
 
 import (
+	"crypto/ed25519"
+	"errors"
 	"io"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -83,4 +88,113 @@ func TestATrackerThatNoDonorReachesReportsTheLackOfCopies(t *testing.T) {
 			t.Errorf("after three minutes, the status is %+v", status)
 		}
 	})
+}
+
+func claiming(n int) *wire.Hello {
+	h := vouched(n)
+	h.CatalogVersion = 1000
+	return h
+}
+
+func TestNothingIsConfirmedWhileANewerCatalogueMayBeArriving(t *testing.T) {
+	meta, _ := published(t)
+	for name, c := range map[string]struct {
+		networks int
+		delivers bool
+		after    time.Duration
+		want     bool
+	}{
+		"a claim is heard out":                  {1, false, 170 * time.Second, false},
+		"a few networks are not heard for ever": {3, false, 4 * time.Minute, true},
+		"many are":                              {8, false, 10 * time.Minute, false},
+		"a claim that proves empty is over":     {8, true, time.Minute, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, Restored: true})
+			tr.Step()
+			alive := []io.Writer{join(t, tr, 1, hello(1, wire.Seed))}
+			for n := range c.networks {
+				messages := []wire.Message{claiming(2 + n)}
+				if c.delivers {
+					messages = append(messages, &wire.Catalog{Envelope: meta.Envelope()})
+				}
+				alive = append(alive, join(t, tr, 2+n, messages...))
+			}
+			runFor(tr, c.after, alive)
+			if got := confirmsTo(t, tr, 100); got != c.want {
+				t.Errorf("%s: confirmed is %v", name, got)
+			}
+		})
+	}
+}
+
+// withSeeds returns metadata whose catalogue lists the first peers as seeds, and the tracker under test.
+func withSeeds(t *testing.T, seeds int) *metadata.Store {
+	var ids []wire.PeerID
+	for n := range seeds {
+		ids = append(ids, hello(1+n, wire.Seed).Self.ID)
+	}
+	self := wire.Peer{ID: wire.PeerID(trackerKey.Public().(ed25519.PublicKey)), Addrs: []string{"192.0.2.1:4100"}}
+	folder, err := publish.Init(filepath.Join(t.TempDir(), "operator"), []wire.Peer{self}, ids)
+	if err != nil {
+		t.Fatal(err)
+	}
+	snapshot, snapshotErr := folder.Snapshot()
+	invite, inviteErr := folder.Invite()
+	meta, err := metadata.Open(t.TempDir(), invite)
+	if err == nil {
+		_, err = meta.Offer(snapshot.Envelope)
+	}
+	if err := errors.Join(snapshotErr, inviteErr, err); err != nil {
+		t.Fatal(err)
+	}
+	return meta
+}
+
+func TestASeedInACopiedFolderConfirmsOnlyTogetherWithTheOthers(t *testing.T) {
+	for name, c := range map[string]struct {
+		listed     int
+		secondhand []bool
+		want       bool
+	}{
+		"a spare alone":              {2, []bool{true}, false},
+		"the operator's seed alone":  {2, []bool{false}, true},
+		"a moved server and a spare": {2, []bool{true, true}, true},
+		"a moved server's only seed": {1, []bool{true}, true},
+	} {
+		meta := withSeeds(t, c.listed)
+		synctest.Test(t, func(t *testing.T) {
+			tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
+			tr.Step()
+			var alive []io.Writer
+			for n, secondhand := range c.secondhand {
+				h := hello(1+n, wire.Seed)
+				h.Secondhand = secondhand
+				alive = append(alive, join(t, tr, 1+n, h))
+			}
+			runFor(tr, time.Second, alive)
+			if got := confirmsTo(t, tr, 100); got != c.want {
+				t.Errorf("%s: confirmed is %v", name, got)
+			}
+		})
+	}
+}
+
+func TestTheOnlyTrackerStopsConfirmingIfDonorsGoWithItsSeed(t *testing.T) {
+	meta, _ := published(t)
+	for staying, want := range map[int]bool{1: false, 3: false, 4: true} {
+		synctest.Test(t, func(t *testing.T) {
+			tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
+			tr.Step()
+			var alive []io.Writer
+			for n := range 4 {
+				alive = append(alive, join(t, tr, 2+n, vouched(2+n)))
+			}
+			runFor(tr, time.Minute, append(alive, join(t, tr, 1, hello(1, wire.Seed))))
+			runFor(tr, time.Minute, alive[:staying])
+			if got := confirmsTo(t, tr, 100); got != want {
+				t.Errorf("with %d of 4 donors, confirmed is %v", staying, got)
+			}
+		})
+	}
 }

@@ -112,7 +112,11 @@ func (s *session) handle(m wire.Message, now time.Time, lockAndHandle func(*sess
 	case *wire.Abandon:
 		return nil // Its queries have been answered by now.
 	case *wire.Catalog:
-		return t.takeCatalog(m)
+		err := t.takeCatalog(m)
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.certainty.claims.settle(s)
+		return err
 	case *wire.Manifest:
 		t.takeManifest(s, m)
 		return nil

@@ -31,6 +31,8 @@ type holder struct {
 	secret secret
 
 	probeNumber uint64
+	// sendProbe sends the probe's packet.
+	sendProbe func() error
 	// cookies receives the cookie with which the tracker answers the probe.
 	cookies chan cookie
 
@@ -68,9 +70,13 @@ func requestPrefix(t *Ticket, c cookie) []byte {
 
 func (c *Client) probe(ctx context.Context, t *Ticket, addr netip.AddrPort) (cookie, error) {
 	h := &holder{secret: t.Secret, probeNumber: rand.Uint64(), cookies: make(chan cookie, 1)}
-	defer c.hold(t, h)()
 	packet := binary.BigEndian.AppendUint64(requestPrefix(t, cookie{}), h.probeNumber)
-	if _, _, err := c.socket.WriteMsgUDPAddrPort(packet, nil, addr); err != nil {
+	h.sendProbe = func() error {
+		_, _, err := c.socket.WriteMsgUDPAddrPort(packet, nil, addr)
+		return err
+	}
+	defer c.hold(t, h)()
+	if err := h.sendProbe(); err != nil {
 		return cookie{}, err
 	}
 	select {
@@ -81,6 +87,16 @@ func (c *Client) probe(ctx context.Context, t *Ticket, addr netip.AddrPort) (coo
 		return fresh, nil
 	case <-ctx.Done():
 		return cookie{}, ctx.Err()
+	}
+}
+
+// RepeatProbe sends the probe again for which a Dial with this ticket is waiting, if any.
+func (c *Client) RepeatProbe(t *Ticket) {
+	c.mu.Lock()
+	h := c.holders[ticketID(t.Sealed[:])]
+	c.mu.Unlock()
+	if h != nil && h.sendProbe != nil {
+		_ = h.sendProbe() // A packet that cannot be sent is a lost one.
 	}
 }
 

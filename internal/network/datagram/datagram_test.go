@@ -279,6 +279,23 @@ func TestATicketOutlastsARestart(t *testing.T) {
 	})
 }
 
+func TestARepeatedProbeFindsATrackerThatHasJustComeBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		peer, _ := w.connect()
+		peer.Close()
+		w.setLoss(1)
+		time.AfterFunc(time.Second/2, func() {
+			w.setLoss(0)
+			w.client.RepeatProbe(w.ticket)
+		})
+		again, err := w.dial()
+		if err != nil {
+			t.Fatal(err)
+		}
+		again.Close()
+	})
+}
+
 // runFor lets time pass for a tracker that is running, and so sweeps.
 func (w *world) runFor(d time.Duration) {
 	for range d / time.Second {

@@ -64,6 +64,9 @@ func (s *Sockets) DialSession(ctx context.Context, t *SessionTicket) (*Stream, e
 	return s.adopt(datagramStream(c, t.tracker, func() {}))
 }
 
+// RepeatProbe asks the tracker again, if DialSession is waiting for its answer.
+func (s *Sockets) RepeatProbe(t *SessionTicket) { s.datagramClient.RepeatProbe(&t.ticket) }
+
 // acceptSessions hands each session that a peer begins to serve, in a goroutine of its own.
 func (s *Sockets) acceptSessions(serve func(*Stream)) {
 	accept := func(c *datagram.Conn, who datagram.Identity) bool {

@@ -12,14 +12,18 @@ import (
 const (
 	// freshenPatience is how long a chat waits for a tracker to confirm the catalogue. It is enough to reach one across the world, and little to lose when offline.
 	freshenPatience = 2 * time.Second
-	// freshenGap is for how long, after no tracker has confirmed the catalogue in time, later chats do not wait for one. It keeps
-	// an offline node from being delayed before every chat.
+	// freshenGap is for how long, after no tracker has confirmed the catalogue in time, later chats wait only for probePatience. It keeps
+	// an offline node from being delayed for long before every chat.
 	freshenGap = time.Minute
+	// probePatience is about one round trip across the world, in which a tracker that is back answers a probe.
+	probePatience = 300 * time.Millisecond
 	// freshFor is how long a tracker's answer is trusted, from when the question was asked. A chatter asks at least
 	// every second heartbeat, so after a longer time this node may have been asleep or cut off.
 	freshFor = 2*wire.Heartbeat + overdueAfter
 	// othersPatience is how long a chat waits for the other trackers, once one has spoken.
 	othersPatience = time.Second
+	// pollEvery is how often a chat that waits for the trackers looks at their sessions.
+	pollEvery = 5 * time.Millisecond
 )
 
 // Fresh reports whether the node's catalogue is known to be the newest. That is so if a
@@ -80,26 +84,44 @@ func (c *Client) anySession(matches func(*session) bool) bool {
 }
 
 // Freshen gives a node that has been out of touch a moment to hear of a newer catalogue, and then reports whether its catalogue is
-// known to be the newest. It does not wait at all within freshenGap of a wait that failed.
+// known to be the newest. Within freshenGap of a wait that failed, it only looks whether a tracker is back.
 func (c *Client) Freshen(ctx context.Context) bool {
 	c.mu.Lock()
 	gaveUp := since(c.gaveUpAt) < freshenGap
 	c.mu.Unlock()
-	if !gaveUp {
+	if !gaveUp || c.trackerIsBack(ctx) {
 		c.redialUntil(ctx, c.Fresh)
 	}
 	c.HearOthers(ctx)
 	return c.Fresh()
 }
 
+// trackerIsBack dials the trackers if none is talking to the node, and reports whether one answers within probePatience.
+func (c *Client) trackerIsBack(ctx context.Context) bool {
+	if c.InTouch() {
+		return false
+	}
+	began := time.Now()
+	c.redialNow()
+	for ctxtime.Sleep(ctx, pollEvery) {
+		c.mu.Lock()
+		answered := slices.ContainsFunc(c.trackers.links, func(l *link) bool { return l.session != nil && l.session.heardAt.After(began) })
+		pending := slices.ContainsFunc(c.trackers.links, func(l *link) bool { return l.failedDial.Before(began) })
+		c.mu.Unlock()
+		if answered || !pending || time.Since(began) >= probePatience {
+			return answered
+		}
+	}
+	return false
+}
+
 // HearOthers gives every tracker a moment to speak, if one has. The first to answer may be cut off from the operator,
 // and so have an old catalogue. A tracker that has failed, or has let such a wait pass lately, is not waited for.
 // If a catalogue has begun to arrive, HearOthers also waits for the rest of that.
 func (c *Client) HearOthers(ctx context.Context) {
-	const poll = 5 * time.Millisecond
 	began := time.Now()
 	for c.InTouch() && c.awaitsTracker(time.Since(began) >= othersPatience) {
-		if !ctxtime.Sleep(ctx, poll) {
+		if !ctxtime.Sleep(ctx, pollEvery) {
 			return
 		}
 	}

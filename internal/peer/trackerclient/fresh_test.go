@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -32,6 +33,31 @@ func TestTheFirstTrackerToAnswerDoesNotSettleTheCatalogue(t *testing.T) {
 		speak(sessions[0])
 		freshen(othersPatience, "a silent tracker is waited for briefly")
 		freshen(0, "it is not waited for again")
+	})
+}
+
+func TestAChatSoonAfterAFailedWaitNoticesATrackerThatIsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, sessions := withSessions(t, 1)
+		s := sessions[0]
+		s.link.network = new(network.TrackerLink)
+		client.setSession(s.link, nil, ErrNoTracker)
+		client.Freshen(t.Context())
+		began := time.Now()
+		if client.Freshen(t.Context()) || time.Since(began) > probePatience {
+			t.Errorf("with the tracker still away, it waited %v", time.Since(began))
+		}
+		time.AfterFunc(100*time.Millisecond, func() {
+			client.setSession(s.link, s, nil)
+			s.noteHeard(time.Now())
+		})
+		time.AfterFunc(time.Second, func() {
+			s.handle(&wire.State{CatalogConfirmed: true}, time.Now())
+			answerQuestion(s)
+		})
+		if !client.Freshen(t.Context()) {
+			t.Error("the tracker was not waited for")
+		}
 	})
 }
 

@@ -1,0 +1,28 @@
+package tracker
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWhereDonorsAreEnrolledOnlyMostOfThemBearASeedOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		counted   int
+		takenOver bool
+		after     time.Duration
+		want      bool
+	}{
+		"two of five":                         {2, false, time.Minute, false},
+		"three of five":                       {3, false, time.Minute, true},
+		"two of five, once nobody else comes": {2, false, time.Hour, true},
+		"two of five after a takeover":        {2, true, time.Hour, false},
+		"three of five after a takeover":      {3, true, time.Minute, true},
+	} {
+		began := time.Now()
+		tracker := certainty{doubtsSeedsUntil: began.Add(maxCatchUpTime)}
+		w := witnesses{caughtUp: true, seed: true, donors: 10, counted: c.counted, enrolled: 5, takenOver: c.takenOver}
+		if got := tracker.sure(began.Add(c.after), w); got != c.want {
+			t.Errorf("%s: sure is %v", name, got)
+		}
+	}
+}
