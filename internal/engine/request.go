@@ -11,6 +11,8 @@ import (
 // picks the likeliest token, and applies its own limit on the reply's length.
 type Request struct {
 	Messages []Message
+	// SystemIsAdded means that the client sent no system message, and that the opening one has only sentences that an API has added.
+	SystemIsAdded bool `json:",omitempty"`
 	// Prompt is raw text for the model to continue. It is used only if there are no Messages. No
 	// chat template is applied to it, and all of the reply is content.
 	Prompt string
@@ -38,6 +40,8 @@ type Request struct {
 	// Effort says how much the model should reason before it answers. A model that cannot reason
 	// ignores it.
 	Effort Effort
+	// Variables has further variables for the chat template, each in JSON. They replace none that the engine sets.
+	Variables map[string]string `json:",omitempty"`
 
 	Sampling Sampling
 	// Alternatives, if it is given, asks for the Odds of each token of the reply, with that many of the likeliest tokens.

@@ -32,7 +32,9 @@ func (t *Template) learnMarkup(special []Token) {
 		t.reasons = true
 	}
 	t.foreignCalls = (t.foreignCalls || (t.rendersCalls && !t.readsOwnCalls())) && !t.adoptDerivedCalls()
+	t.learnWrapper(special)
 	t.foreignTags = slices.DeleteFunc(slices.Clone(t.foreignTags), t.hasInMarkup)
+	t.learnPromptTags()
 	t.tags = t.tagsAmong(special)
 }
 
@@ -65,7 +67,7 @@ func (t *Template) adoptDerivedCalls() bool {
 		}
 		trial.dialect = dialect{
 			calls: calls, call: call, argument: argument,
-			think: t.think, wrapper: t.wrapper, shortGap: t.shortGap, unknown: t.unknown, foreignTags: t.foreignTags, sampling: t.sampling,
+			think: t.think, shortGap: t.shortGap, unknown: t.unknown, foreignTags: t.foreignTags, sampling: t.sampling,
 		}
 		trial.variant = trial.laterInList()
 		if withoutSpace(string(call)) == withoutSpace(string(t.call)) {
@@ -101,9 +103,13 @@ func (t *Template) renderCall(arguments string) string {
 func (t *Template) readsBack(arguments string) bool {
 	tools := toolsOf([]engine.Tool{{Name: probe, Parameters: json.RawMessage(probedParameters)}})
 	prompt := t.renderCall(arguments)
+	strict := anyForm
+	if t.isBare() {
+		strict = exactForm
+	}
 	for _, form := range []pattern{t.call, cmp.Or(t.variant, t.call)} {
 		for _, rest, found := strings.Cut(prompt, form.opening()); found; _, rest, found = strings.Cut(rest, form.opening()) {
-			if call, _ := t.readCall(form.opening()+rest, tools, t.isBare()); call != nil && isSameJSON(call.Arguments, arguments) {
+			if call, _ := t.readCall(form.opening()+rest, tools, strict); call != nil && isSameJSON(call.Arguments, arguments) {
 				return true
 			}
 		}

@@ -4,6 +4,7 @@ package dialect
 // and the headers that some families put before each section.
 
 import (
+	"bytes"
 	"errors"
 	"regexp"
 	"slices"
@@ -34,9 +35,11 @@ var (
 	callBody = regexp.MustCompile(`^([ \t]*($|[\r\n{\[]|<$|<[^/])|\w[\w.:/-]*($|[\r\n{(<\[]))`)
 	// toPerson matches a recipient in a header that is not a tool.
 	toPerson = regexp.MustCompile(`^to=(user|assistant)[\s<]`)
+	// pythonCall matches the opening of a call in Python, and captures what is called.
+	pythonCall = regexp.MustCompile(`^\s*\[?\s*([^\s(\[]{1,200})\(`)
 	// bareCall matches the opening of a tool call that has no tags, in its exact form or another. It captures the bracket of a
 	// list, the tool's name, and the key of the arguments.
-	bareCall = regexp.MustCompile(`^\s*(\[\s*)?\{\s*(?:"type":\s*"function",\s*)?"name":\s*"([^"]*)"\s*(?:,\s*"(parameters|arguments)"|\}\s*$)`)
+	bareCall = regexp.MustCompile(`^\s*(\[\s*)?\{\s*(?:"type":\s*"function",\s*)?(?:"function":\s*\{\s*)?"(?:name|function)":\s*"([^"]*)"\s*(?:,\s*"(parameters|arguments)"|\}\s*$)`)
 )
 
 // readCalls reads the tool calls with which the pending text begins, and returns to the section
@@ -50,12 +53,17 @@ func (p *Parser) readCalls(cutShort bool) {
 		body = body[len(opening):]
 	}
 	isPlain := d.start != inHeader && !hasToken(opening) && !hasToken(d.call.closing())
+	strict := p.strictness(isPlain)
 	run, end := body, d.calls.end
-	if listed, isList := cutWords(body, "["); isList && d.list.end != "" {
-		run, end = listed, d.list.end
+	if listed, isList := cutWords(body, "["); isList && d.isBare() && strict != exactForm {
+		run, end = listed, "]"
 	}
-	calls, rest := d.readRun(run, p.tools, isPlain && d.list.end == "")
+	calls, rest := d.readRun(run, p.tools, strict)
 	rest, closed := cutWords(rest, end)
+	if d.isBare() && calls != nil && strings.Trim(rest, separators) == "" {
+		rest = ""
+	}
+	p.awaitsCall = p.awaitsCall || (hasToken(opening) && slices.Contains(d.announcers, opening) && p.section != inReasoning && !p.followsBacktick())
 	isLast := trimLeft(rest) == ""
 	isDraft := p.section == inReasoning && (cutShort || (strings.Contains(p.pending, d.think.end) && (calls == nil || !isLast)))
 	isUnclear := calls != nil && p.mayBeQuoted(isPlain, rest, cutShort)
@@ -97,6 +105,28 @@ func (p *Parser) readCalls(cutShort bool) {
 	}
 }
 
+// strictness returns the forms in which calls are read, given whether they are in plain text.
+func (p *Parser) strictness(isPlain bool) strictness {
+	switch {
+	case !isPlain || p.dialect.list.end != "":
+		return anyForm
+	case p.dialect.isBare() && !p.isJSON:
+		return withArguments
+	}
+	return exactForm
+}
+
+// followsBacktick reports whether the content ends by opening inline code, as it does before a tag that it mentions.
+func (p *Parser) followsBacktick() bool {
+	return bytes.HasSuffix(p.content, []byte("`")) && !bytes.HasSuffix(p.content, []byte("```"))
+}
+
+// opensPythonCall reports whether text begins as a call of one of the tools in Python does, or as a list of such calls.
+func (p *Parser) opensPythonCall(text string) bool {
+	found := pythonCall.FindStringSubmatch(text)
+	return found != nil && toolNamed(p.tools, strings.TrimSuffix(found[1], ".call")) != nil
+}
+
 // mayBeQuoted reports whether the model may only have quoted some calls, given the text after them. Calls in plain text are
 // beyond doubt only if they are all of the answer. Calls that tokens mark are, unless they are plainly within a quotation.
 func (p *Parser) mayBeQuoted(isPlain bool, after string, cutShort bool) bool {
@@ -122,7 +152,7 @@ func (p *Parser) withoutCalls(text string) string {
 			return words.String() + text
 		}
 		words.WriteString(text[:at] + callWord)
-		calls, rest := p.dialect.readRun(text[at:], p.tools, false)
+		calls, rest := p.dialect.readRun(text[at:], p.tools, anyForm)
 		if calls == nil {
 			rest = rest[len(opening):]
 		}
@@ -144,12 +174,12 @@ func (d dialect) endsInACall(text string) bool {
 }
 
 // readRun reads the calls that follow each other at the start of text, and returns the text after
-// them. If they are in plain text, it reads only the template's own form.
-func (d dialect) readRun(text string, tools []tool, isPlain bool) (calls []*engine.Call, rest string) {
+// them.
+func (d dialect) readRun(text string, tools []tool, strict strictness) (calls []*engine.Call, rest string) {
 	closing := d.call.closing()
 	isOutsideTags := false
 	for next := text; ; {
-		call, after := d.readCall(next, tools, isPlain)
+		call, after := d.readCall(next, tools, strict)
 		written := trimLeft(next[:len(next)-len(after)])
 		isClosed := hasToken(closing) && strings.HasSuffix(written, closing)
 		// Models put several objects within one pair of tags, but JSON that no tag marks is only text.
@@ -174,6 +204,8 @@ func (p *Parser) looksLikeCall(opening, body string) bool {
 		// The variant's opening is plain text in every vocabulary, so the closing tag decides.
 		call, _, _ := strings.Cut(body, d.call.opening())
 		return strings.Contains(call, d.call.closing())
+	case d.isBare() && p.opensPythonCall(body):
+		return true
 	case d.isBare():
 		found := bareCall.FindStringSubmatch(body)
 		if found == nil || toolNamed(p.tools, found[2]) == nil {

@@ -270,7 +270,7 @@ func TestAReplyKeepsTheIndentationOfItsFirstLine(t *testing.T) {
 		{qwen3, code, code},
 		{qwen3, " \n\n\tx", "\tx"},
 		{qwen3, "  <think>  Hm.</think>\n\n" + code, code},
-		{qwen3, "Now:" + hermes("get-time", "{}") + code, "Now:\n\n" + code},
+		{qwen3, "Now." + hermes("get-time", "{}") + code, "Now.\n\n" + code},
 		{qwen3, "  " + hermes("get-time", "{}") + "  ", ""},
 		{gptOSS, "<|channel|>final<|message|>" + code, code},
 		{llama, `  {"a": 1}`, `  {"a": 1}`},

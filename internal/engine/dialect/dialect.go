@@ -74,6 +74,10 @@ type dialect struct {
 	foreignTags []string
 	// foreignCalls means that an unknown family has its own markup for tool calls.
 	foreignCalls bool
+	// promptTags are the tags that look like those, but that the template has only for its instructions.
+	promptTags []string
+	// strays says where each control token that is no markup may stand. See strays.go.
+	strays map[string]strayKind
 
 	// sampling holds the sampling settings that the family's publisher recommends.
 	sampling engine.Sampling
@@ -216,12 +220,6 @@ func dialectOf(template string) dialect {
 		d = all[at]
 		d.foreignTags = d.otherTags(template)
 	}
-	// These are the tags of Hunyuan and of ERNIE.
-	for _, tags := range []pair{{"<answer>", "</answer>"}, {"<response>", "</response>"}} {
-		if strings.Contains(template, tags.open) && strings.Contains(template, tags.end) {
-			d.wrapper = tags
-		}
-	}
 	return d
 }
 
@@ -256,14 +254,14 @@ func (d dialect) allMarks() []mark {
 	if d.marks != nil {
 		return d.marks
 	}
-	const anywhere = atStart | inReasoning | inContent
-	marks := []mark{{cmp.Or(d.calls.open, d.call.opening()), anywhere, inCalls}}
+	const anySection = atStart | inReasoning | inContent
+	marks := []mark{{cmp.Or(d.calls.open, d.call.opening()), anySection, inCalls}}
 	if d.variant != "" && d.calls.open == "" {
-		marks = append(marks, mark{d.variant.opening(), anywhere, inCalls})
+		marks = append(marks, mark{d.variant.opening(), anySection, inCalls})
 	}
 	if d.isBare() {
 		for _, announcer := range d.announcers {
-			marks = append(marks, mark{announcer, anywhere, inCalls})
+			marks = append(marks, mark{announcer, anySection, inCalls})
 		}
 		marks = append(marks, mark{"{", atStart | inContent, inCalls}, mark{"[", atStart | inContent, inCalls})
 	}
@@ -281,7 +279,7 @@ func (d dialect) allMarks() []mark {
 		marks = append(marks, mark{d.wrapper.open, inContent, inContent}, mark{d.wrapper.end, inContent, inContent})
 	}
 	for _, tag := range d.foreignTags {
-		marks = append(marks, mark{tag, anywhere, inForeignMarkup})
+		marks = append(marks, mark{tag, anySection, inForeignMarkup})
 	}
 	return marks
 }

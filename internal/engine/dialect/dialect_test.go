@@ -3,6 +3,7 @@ package dialect
 import (
 	"encoding/json"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -124,13 +125,20 @@ func TestParsing(t *testing.T) {
 	}
 }
 
+// callsAndResults is a template that shows no call, so each is written into its message. withoutWrittenCalls takes those out of a prompt.
+const callsAndResults = "{# <tool_call> tool_calls #}{% for m in messages %}{{ m.tool_call_id }}={{ m.content }} {% endfor %}"
+
+func withoutWrittenCalls(prompt string) string {
+	return regexp.MustCompile(`(?s)<tool_call>.*?</tool_call>`).ReplaceAllString(prompt, "")
+}
+
 func TestResultsArePutInTheOrderOfTheirCalls(t *testing.T) {
-	const template = "{# <tool_call> tool_calls #}{% for m in messages %}{{ m.tool_call_id }}={{ m.content }} {% endfor %}"
+	const template = callsAndResults
 	messages := []engine.Message{
 		{Role: "assistant", Calls: []engine.Call{{ID: "x", Name: "a"}, {ID: "y", Name: "b"}}},
 		{Role: "tool", CallID: "y", Content: "B"}, {Role: "tool", CallID: "x", Content: "A"},
 	}
-	if got := begin(t, template, engine.Request{Messages: messages}).Prompt; got != "= functions.a:0=A functions.b:1=B " {
+	if got := withoutWrittenCalls(begin(t, template, engine.Request{Messages: messages}).Prompt); got != "= functions.a:0=A functions.b:1=B " {
 		t.Errorf("got %q", got)
 	}
 	if messages[0].Calls[0].ID != "x" || messages[1].CallID != "y" {

@@ -24,6 +24,8 @@ type efforts struct {
 	omitsNone bool
 	// needsLevel means that the template turns reasoning on only if it is given a level.
 	needsLevel bool
+	// alwaysReasons means that the template raises an error if it is told not to reason, whatever the level.
+	alwaysReasons bool
 }
 
 func (t *Template) learnEfforts() {
@@ -49,9 +51,11 @@ func (t *Template) learnEfforts() {
 		e.omitsNone = true
 		e.omitsNone = !opensReasoning()
 	}
-	off, _ := t.render(engine.Request{Effort: engine.EffortNone}, hello)
+	off, offErr := t.render(engine.Request{Effort: engine.EffortNone}, hello)
 	on, err := t.render(engine.Request{Effort: engine.EffortOn}, hello)
 	e.needsLevel = err != nil || on == off
+	_, lowErr := t.render(engine.Request{Effort: engine.EffortLow}, hello)
+	e.alwaysReasons = offErr != nil && lowErr == nil
 }
 
 // levelFor returns the level of reasoning to ask the template for, if any. If the template refuses the best one, that is the next

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -11,17 +12,17 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/jinja"
 )
 
-// messages returns a conversation in the form that the template expects.
-func (t *Template) messages(req engine.Request) ([]engine.Message, error) {
-	messages, err := pairCalls(besideTheirCalls(withInstructions(t.withNames(req), t.instructions(req))))
-	if err != nil {
-		return nil, err
+// arranged returns a conversation in the template's arrangement, with its system messages still in their places.
+func (t *Template) arranged(req engine.Request) []engine.Message {
+	messages := withInstructions(t.withNames(req), t.instructions(req))
+	if t.wordsApart {
+		messages = withWordsApart(messages)
 	}
-	if t.oneCall {
+	if t.oneCall || t.callsApart {
 		messages = t.oneCallEach(messages)
 	}
 	if t.contentEndsTurn {
-		messages = withContentLast(messages)
+		messages = withContentLast(messages, t.wordsApart)
 	}
 	// Llama's templates put the tools in the first message, which they take for the user's whatever it is.
 	first := slices.IndexFunc(messages, func(m engine.Message) bool { return m.Role != "system" })
@@ -31,7 +32,18 @@ func (t *Template) messages(req engine.Request) ([]engine.Message, error) {
 	if !t.rendersResults {
 		messages = resultsFromUser(messages)
 	}
-	return t.withEverySystemMessage(req, messages), nil
+	return messages
+}
+
+// finished returns an arranged conversation as the template is given it.
+func (t *Template) finished(messages []engine.Message, system systemPlace) []engine.Message {
+	if system != asGiven {
+		messages = systemFromUser(messages, system == openingOnly)
+	}
+	if t.alternates {
+		messages = alternating(messages)
+	}
+	return messages
 }
 
 // emptyReply stands for a reply that has no words, where a template would refuse that.
@@ -53,21 +65,48 @@ func withEmptyRepliesFilled(messages []engine.Message) []engine.Message {
 	return messages
 }
 
-// withEverySystemMessage puts the system messages that the template would drop or refuse into the
-// user's messages. Many templates know only an opening one, and some know none.
-func (t *Template) withEverySystemMessage(req engine.Request, messages []engine.Message) []engine.Message {
-	isSystem := func(m engine.Message) bool { return m.Role == "system" }
-	// They are probed together, since a template may keep only the last.
-	if lost, err := t.leftOut(req, messages, isSystem); err == nil && len(lost) == 0 {
-		return messages
+// A systemPlace says which system messages a template is given as such. The others are put into the user's messages.
+type systemPlace int
+
+const (
+	asGiven systemPlace = iota
+	openingOnly
+	nowhere
+)
+
+// placeOfSystem returns the place in which the template would neither drop nor refuse the system messages. Many templates know
+// only an opening one, and some know none.
+func (t *Template) placeOfSystem(req engine.Request, messages []engine.Message) systemPlace {
+	if isLost, err := t.losesSystem(req, messages); err == nil && !isLost {
+		return asGiven
 	}
-	keepsOpening := isSystem(messages[0]) && t.shows(req, []engine.Message{{Role: "system", Content: probe}, {Role: "user", Content: "Hello"}})
-	if keepsOpening {
-		// Some templates drop it from certain conversations. One that they refuse is refused for another reason.
-		lost, _ := t.leftOut(req, systemFromUser(messages, true), isSystem)
-		keepsOpening = len(lost) == 0
+	if messages[0].Role != "system" || !t.shows(engine.Request{Effort: req.Effort}, []engine.Message{{Role: "system", Content: probe}, {Role: "user", Content: "Hello"}}) {
+		return nowhere
 	}
-	return systemFromUser(messages, keepsOpening)
+	// Some templates drop it from certain conversations. One that they refuse is refused for another reason.
+	if isLost, _ := t.losesSystem(req, systemFromUser(messages, true)); isLost {
+		return nowhere
+	}
+	return openingOnly
+}
+
+// losesSystem reports whether the template leaves out a system message. They are probed together, since it may keep only the last.
+func (t *Template) losesSystem(req engine.Request, messages []engine.Message) (bool, error) {
+	marked := slices.Clone(messages)
+	var numbers []int
+	for i, m := range messages {
+		if m.Role == "system" {
+			// The request's own probes have small numbers.
+			numbers = append(numbers, math.MaxInt32-i)
+			marked[i].Content = numberedProbe(math.MaxInt32 - i)
+		}
+	}
+	if numbers == nil {
+		return false, nil
+	}
+	prompt, err := t.render(req, marked)
+	isShown := probesIn(prompt)
+	return err == nil && slices.ContainsFunc(numbers, func(number int) bool { return !isShown[number] }), err
 }
 
 // systemFromUser puts the system messages into the user's, apart from the opening one if that is to be kept.
@@ -99,7 +138,7 @@ func (t *Template) withNames(req engine.Request) []engine.Message {
 	for _, role := range []string{"user", "assistant"} {
 		if slices.ContainsFunc(req.Messages, func(m engine.Message) bool { return m.Role == role && m.Name != "" }) {
 			greeting := engine.Message{Role: "user", Content: "Hello"}
-			hasPlace[role] = t.shows(req, []engine.Message{greeting, {Role: role, Name: probe, Content: "Hello"}, greeting})
+			hasPlace[role] = t.shows(engine.Request{Effort: req.Effort}, []engine.Message{greeting, {Role: role, Name: probe, Content: "Hello"}, greeting})
 		}
 	}
 	messages := slices.Clone(req.Messages)
@@ -247,18 +286,24 @@ func inOrderOf(calls []engine.Call, results []engine.Message) ([]engine.Message,
 		}
 		return byPlace
 	}
-	for _, result := range slices.SortedStableFunc(slices.Values(results), func(a, b engine.Message) int { return way(a) - way(b) }) {
-		at := -1
-		for i, call := range calls {
-			belongs := [...]bool{byID: call.ID == result.CallID, byName: call.Name == result.Name, byPlace: true}
-			if !answered[i] && belongs[way(result)] {
-				at = i
-				break
-			}
+	type key struct {
+		way  int
+		text string
+	}
+	candidates := make(map[key][]int)
+	for i, call := range calls {
+		for _, k := range []key{{byID, call.ID}, {byName, call.Name}, {byPlace, ""}} {
+			candidates[k] = append(candidates[k], i)
 		}
-		if at < 0 {
+	}
+	for _, result := range slices.SortedStableFunc(slices.Values(results), func(a, b engine.Message) int { return way(a) - way(b) }) {
+		k := key{way(result), [...]string{byID: result.CallID, byName: result.Name, byPlace: ""}[way(result)]}
+		open := slices.IndexFunc(candidates[k], func(i int) bool { return !answered[i] })
+		if open < 0 {
 			return nil, engine.Refuse("the tool result %.60q answers no open call in the assistant's message before it", cmp.Or(result.CallID, result.Name))
 		}
+		at := candidates[k][open]
+		candidates[k] = candidates[k][open+1:]
 		answered[at] = true
 		ordered[at].Name = result.Name
 		ordered[at].Content = result.Content
@@ -282,7 +327,7 @@ func (d dialect) oneCallEach(messages []engine.Message) (split []engine.Message)
 		switch {
 		case len(m.Calls) == 0:
 			split = append(split, m)
-		case m.Content != "" && (d.isBare() || i < lastAnswer):
+		case m.Content != "" && (d.isBare() || !d.oneCall || i < lastAnswer):
 			split = append(split, engine.Message{Role: m.Role, Content: m.Content})
 			m.Content = ""
 		}
@@ -302,15 +347,16 @@ func (d dialect) oneCallEach(messages []engine.Message) (split []engine.Message)
 // resultsFromUser turns each run of tool results into one message from the user, for templates that
 // cannot render tool results.
 func resultsFromUser(messages []engine.Message) (changed []engine.Message) {
+	var results []string
 	for i, m := range messages {
-		result := "<tool_response>\n" + m.Content + "\n</tool_response>"
-		switch {
-		case m.Role != "tool":
+		if m.Role != "tool" {
 			changed = append(changed, m)
-		case i > 0 && messages[i-1].Role == "tool":
-			changed[len(changed)-1].Content += "\n" + result
-		default:
-			changed = append(changed, engine.Message{Role: "user", Content: result})
+			continue
+		}
+		results = append(results, "<tool_response>\n"+m.Content+"\n</tool_response>")
+		if i+1 == len(messages) || messages[i+1].Role != "tool" {
+			changed = append(changed, engine.Message{Role: "user", Content: strings.Join(results, "\n")})
+			results = nil
 		}
 	}
 	return changed
@@ -347,15 +393,4 @@ func (t *Template) message(m engine.Message) any {
 		fields = append(fields, "tool_calls", jinja.List(calls...))
 	}
 	return jinja.Dict(fields...)
-}
-
-func (d dialect) writeCalls(calls []engine.Call) string {
-	var written []string
-	for i, call := range calls {
-		written = append(written, d.call.write(call, i))
-	}
-	if d.list.open != "" {
-		return d.list.open + strings.Join(written, ", ") + d.list.end
-	}
-	return d.calls.open + strings.Join(written, "") + d.calls.end
 }

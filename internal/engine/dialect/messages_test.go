@@ -156,7 +156,7 @@ func TestALargeIntegerIsShownAsAnyOtherIs(t *testing.T) {
 }
 
 func TestAResultMayFollowLaterCalls(t *testing.T) {
-	const template = "{# <tool_call> tool_calls #}{% for m in messages %}{{ m.tool_call_id }}={{ m.content }} {% endfor %}"
+	const template = callsAndResults
 	calls := func(ids ...string) (m engine.Message) {
 		m.Role = "assistant"
 		for _, id := range ids {
@@ -172,7 +172,7 @@ func TestAResultMayFollowLaterCalls(t *testing.T) {
 		"= functions.a:0=A functions.b:1=B = functions.c:2=C ": {calls("a", "b"), result("a"), calls("c"), result("b"), result("c")},
 		"= functions.a:0=A = functions.a:1=A ":                 {calls("a"), result("a"), calls("a"), result("a")},
 	} {
-		if got := begin(t, template, engine.Request{Messages: messages}).Prompt; got != want {
+		if got := withoutWrittenCalls(begin(t, template, engine.Request{Messages: messages}).Prompt); got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}

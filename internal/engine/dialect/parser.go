@@ -1,6 +1,7 @@
 package dialect
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"unicode"
@@ -8,7 +9,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
-var errUnclearReasoning = errors.New("the model began its answer with the tag that opens reasoning, and may have meant it or only quoted it; try again")
+var (
+	errUnclearReasoning = errors.New("the model wrote a tag that opens or closes reasoning, and may have meant it or only quoted it; try again")
+	errUnclearAnswer    = errors.New("the model went on after the tag that closes its answer, and may have meant that tag or only quoted it; try again")
+)
 
 // A section is a part of a reply. Each value is one bit, so sections can be combined into sets.
 type section uint16
@@ -31,10 +35,11 @@ const (
 	// afterUnopenedReasoning means that what has been passed on as content was reasoning, so the reply
 	// fails.
 	afterUnopenedReasoning
-	// inUnclearCall and inUnclearReasoning mean that the reply has markup which the model may have meant or only quoted, so the
-	// reply fails.
+	// inUnclearCall, inUnclearReasoning and inUnclearAnswer mean that the reply has markup which the model may have meant or only
+	// quoted, so the reply fails.
 	inUnclearCall
 	inUnclearReasoning
+	inUnclearAnswer
 )
 
 // A mark is text that ends one section of a reply and begins another. It has that effect only in
@@ -88,6 +93,12 @@ type Parser struct {
 	// mayBeWrapped means that the reply's reasoning has ended, so the opening tag of the dialect's wrapper may come.
 	// isWrapped means that it has come, and that the closing one has not.
 	mayBeWrapped, isWrapped bool
+	// passedWrapperEnd means that the token that closes the wrapper has been passed on as content, since words followed it.
+	passedWrapperEnd bool
+	// afterStray means that any further word would follow an unknown control token. See strays.go.
+	afterStray bool
+	// awaitsCall means that the model has written a token that announces a call.
+	awaitsCall bool
 	// hasEnded means that no more text will come.
 	hasEnded bool
 	pieces   []engine.Piece
@@ -180,6 +191,8 @@ func (p *Parser) Err() error {
 		return errUnclearCall
 	case inUnclearReasoning:
 		return errUnclearReasoning
+	case inUnclearAnswer:
+		return errUnclearAnswer
 	case afterUnopenedReasoning:
 		return errors.New("the model ended reasoning that it had not opened, so what began as its answer was only reasoning; try again")
 	}
@@ -191,7 +204,7 @@ func (p *Parser) BrokeInLaterCall() bool { return p.brokeInLaterCall }
 
 // Feed takes the next token, and returns the pieces of the reply that later tokens can no longer change.
 func (p *Parser) Feed(token Token) []engine.Piece {
-	if p.section != inCalls && p.dialect.isForeignTag(token.Text) {
+	if p.followsStray(token) || (p.section != inCalls && p.dialect.isForeignTag(token.Text)) {
 		p.enter(inForeignMarkup)
 	}
 	p.pending += p.marker.next(token)
@@ -235,10 +248,23 @@ func (p *Parser) Finish(cutShort bool) []engine.Piece {
 	if p.section == inHeader {
 		p.endHeader(cutShort)
 	}
-	if p.section == inReasoning && p.reasonsAgain && !cutShort {
-		p.enter(inUnclearReasoning)
+	if !cutShort && p.Err() == nil {
+		p.checkEnd()
 	}
 	return p.take()
+}
+
+// checkEnd fails a reply that the model has ended, if its end shows that some of what has been passed on was markup.
+func (p *Parser) checkEnd() {
+	spelledItsEnd := bytes.Contains(p.reasoning, []byte(unmarked(p.dialect.think.end)))
+	switch {
+	case p.section == inReasoning && (p.reasonsAgain || spelledItsEnd):
+		p.enter(inUnclearReasoning)
+	case p.isWrapped && p.passedWrapperEnd:
+		p.enter(inUnclearAnswer)
+	case p.awaitsCall && p.nonEmpty&inCalls == 0:
+		p.enter(inBrokenCall)
+	}
 }
 
 // advance turns the pending text before the first mark into pieces, and enters that mark's section.
@@ -334,7 +360,9 @@ func (p *Parser) isMarkup(m mark, before, after string) (isMarkup, isSettled boo
 	case m.to == afterUnopenedReasoning:
 		// Models write the token itself when they explain it, so failing every such reply would fail every answer on the subject.
 		content := string(p.content) + before
-		isMention := (strings.HasSuffix(content, "`") && !strings.HasSuffix(content, "```")) || strings.Contains(content, unmarked(d.think.open))
+		// An opening tag that begins the content has only been spelled, and may well have opened reasoning.
+		followsOpening := strings.Index(trimLeft(content), unmarked(d.think.open)) > 0
+		isMention := (strings.HasSuffix(content, "`") && !strings.HasSuffix(content, "```")) || followsOpening
 		return !isMention, true
 	}
 	return true, true
@@ -352,6 +380,12 @@ func (p *Parser) pass(text string) {
 	if p.section == inHeader {
 		p.header += text
 		return
+	}
+	if end := p.dialect.wrapper.end; p.isWrapped && hasToken(end) && strings.Contains(text, end) {
+		before, _, _ := strings.Cut(text, end)
+		before = string(p.content[max(len(p.content)-1, 0):]) + before
+		isMentioned := strings.TrimRight(before, "`'\"") != before
+		p.passedWrapperEnd = p.passedWrapperEnd || !isMentioned
 	}
 	text = p.marker.readable(text)
 	switch p.section {

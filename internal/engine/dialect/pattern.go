@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode"
 
@@ -62,19 +61,29 @@ func words(text string) []string {
 	return strings.Fields(strings.ReplaceAll(text, "><", "> <"))
 }
 
-// write formats a tool call in this pattern. It works only for patterns whose arguments are in
-// JSON, which are the only ones that are ever written.
-func (p pattern) write(call engine.Call, index int) string {
-	return strings.NewReplacer("$NAME", call.Name, "$INDEX", strconv.Itoa(index), "$JSON", call.Arguments).Replace(string(p))
-}
+// A strictness says in which forms a call is read.
+type strictness int
+
+const (
+	// anyForm is for a call that a token marks.
+	anyForm strictness = iota
+	// withArguments is for an answer that is nothing but calls without tags. JSON that has only a tool's name may as well be data.
+	withArguments
+	// exactForm is the template's own form.
+	exactForm
+)
 
 // readCall reads a call of one of the tools at the start of text, and returns the text after it. The
-// call is nil if there is none that can be read. With exact, it must be in the template's own form.
-func (d dialect) readCall(text string, tools []tool, exact bool) (_ *engine.Call, rest string) {
+// call is nil if there is none that can be read.
+func (d dialect) readCall(text string, tools []tool, strict strictness) (_ *engine.Call, rest string) {
+	isLenient := strict != exactForm
 	for _, read := range []func(*reader) bool{
 		func(r *reader) bool { return r.match(d.call) },
-		func(r *reader) bool { return !exact && d.variant != "" && r.match(d.variant) },
-		func(r *reader) bool { return !exact && r.jsonCall() },
+		func(r *reader) bool { return isLenient && d.variant != "" && r.match(d.variant) },
+		func(r *reader) bool { return isLenient && r.jsonCall(strict) },
+		// Llama's models also call tools as Python does, and their built-in ones by a method.
+		func(r *reader) bool { return isLenient && d.isBare() && r.match("$NAME$KEYWORDS") },
+		func(r *reader) bool { return isLenient && d.isBare() && r.match("$NAME.call$KEYWORDS") },
 	} {
 		r := &reader{dialect: d, tools: tools, rest: text, slots: make(map[string]string)}
 		if read(r) && !repeatsAKey(r.slots["$JSON"]) {
@@ -152,7 +161,7 @@ func (r *reader) match(p pattern) bool {
 
 // jsonCall consumes a call that is a JSON object with a name and arguments, in either order. Models
 // of many families sometimes write that in place of their own markup.
-func (r *reader) jsonCall() bool {
+func (r *reader) jsonCall(strict strictness) bool {
 	if !r.isBare() {
 		r.literal(r.call.opening())
 	}
@@ -169,7 +178,7 @@ func (r *reader) jsonCall() bool {
 		_ = d.Decode(&value)
 		var name string
 		switch {
-		case key == "name" && r.tool == nil && json.Unmarshal(value, &name) == nil:
+		case (key == "name" || key == "function") && r.tool == nil && json.Unmarshal(value, &name) == nil:
 			r.tool = toolNamed(r.tools, name)
 			if r.tool == nil {
 				return false
@@ -185,7 +194,7 @@ func (r *reader) jsonCall() bool {
 	if !r.isBare() {
 		r.literal(r.call.closing())
 	}
-	return r.tool != nil
+	return r.tool != nil && (arguments != "" || strict == anyForm)
 }
 
 // literal consumes the given text, allowing white space before each of its tags and words.

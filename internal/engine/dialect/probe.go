@@ -1,13 +1,10 @@
 package dialect
 
-// A template may leave a text out, and say nothing. This file finds that out by rendering conversations that have probes in
-// place of their texts. To look for the texts themselves would not do, since templates trim and escape them.
+// This file learns what a template does while its model loads, by rendering conversations that have probes in place of their texts.
 
 import (
 	"errors"
-	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -60,6 +57,7 @@ func (t *Template) learnForms(special []Token) {
 		t.rendersResults = t.rendersResults || (t.list.open != "" && t.shows(req, []engine.Message{user, {Role: "tool", Content: probe}}))
 		t.learnMarkup(special)
 	}
+	t.learnStrays(special)
 }
 
 // dropsTools reports whether the template leaves the tools out of a conversation with a system message, or of one without.
@@ -80,48 +78,20 @@ func (t *Template) shows(req engine.Request, messages []engine.Message) bool {
 	return strings.Contains(prompt, probe)
 }
 
-// leftOut returns the indexes of those chosen messages whose content the template does not render.
-func (t *Template) leftOut(req engine.Request, messages []engine.Message, isChosen func(engine.Message) bool) (indexes []int, _ error) {
-	marked := slices.Clone(messages)
-	for i, m := range messages {
-		if isChosen(m) {
-			marked[i].Content = fmt.Sprint(probe, i, "-")
-			indexes = append(indexes, i)
-		}
+// renderToolLoop returns a prompt in which the model has been offered a tool, has reasoned and called it, and has been given its
+// result. Only the user's message has the probe. If the template refuses that, the conversation ends with the user's message.
+func (t *Template) renderToolLoop(req engine.Request) string {
+	trusting := *t
+	trusting.arrangement = arrangement{rendersTools: true, rendersCalls: true, rendersResults: true}
+	req.Tools = []engine.Tool{{Name: "f", Parameters: []byte(`{"type": "object", "properties": {}}`)}}
+	messages := []engine.Message{
+		{Role: "user", Content: probe},
+		{Role: "assistant", Reasoning: "Hello", Calls: []engine.Call{{ID: "123456789", Name: "f", Arguments: `{"a": "b"}`}}},
+		{Role: "tool", CallID: "123456789", Content: "Hello"},
 	}
-	if indexes == nil {
-		return nil, nil
-	}
-	prompt, err := t.render(req, marked)
+	prompt, err := trusting.render(req, messages)
 	if err != nil {
-		return nil, err
+		prompt, _ = trusting.render(req, messages[:1])
 	}
-	isShown := make(map[string]bool)
-	for _, rest := range strings.Split(prompt, probe)[1:] {
-		number, _, _ := strings.Cut(rest, "-")
-		isShown[number] = true
-	}
-	return slices.DeleteFunc(indexes, func(i int) bool { return isShown[strconv.Itoa(i)] }), nil
-}
-
-// renderAll is like render, but fails if the prompt would lack the content of a message. What the assistant said beside its
-// calls is first tried as a message of its own.
-func (t *Template) renderAll(req engine.Request, messages []engine.Message) (string, error) {
-	// If the template refuses the probes, the messages themselves decide.
-	lost, _ := t.leftOut(req, messages, func(m engine.Message) bool { return !t.ignoresUser && strings.TrimSpace(m.Content) != "" })
-	if len(lost) == 0 {
-		return t.renderOpened(req, messages)
-	}
-	var split []engine.Message
-	for i, m := range messages {
-		if _, isLost := slices.BinarySearch(lost, i); isLost {
-			if len(m.Calls) == 0 {
-				return "", fmt.Errorf("it would leave out the %s's message %.40q", m.Role, strings.ReplaceAll(m.Content, Break, ""))
-			}
-			split = append(split, engine.Message{Role: m.Role, Content: m.Content})
-			m.Content = ""
-		}
-		split = append(split, m)
-	}
-	return t.renderAll(req, split)
+	return prompt
 }

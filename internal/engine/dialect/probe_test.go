@@ -28,9 +28,9 @@ func TestATemplateGetsContentInTheFormThatItReads(t *testing.T) {
 
 func TestNoMessageIsLeftOutInSilence(t *testing.T) {
 	wantRefused(t, "{{ messages[-1].content }}", engine.Request{Messages: shortChat()[1:]}, `leave out the user's message "U"`)
-	const callsOrContent = "{# <tool_call> #}{% for m in messages %}[{{ 'call' if m.tool_calls else m.content | tojson }}]{% endfor %}"
+	const callsOrContent = "{# <tool_call> #}{% for m in messages %}[{{ m.tool_calls[0].function.arguments.values() | join if m.tool_calls else m.content | tojson }}]{% endfor %}"
 	req := engine.Request{Messages: []engine.Message{hello[0], {Role: "assistant", Content: `I "look".`, Calls: writes(1)}}}
-	if got := begin(t, callsOrContent, req).Prompt; got != `["Hello"]["I \"look\"."][call]` {
+	if got := begin(t, callsOrContent, req).Prompt; got != `["Hello"]["I \"look\"."][a]` {
 		t.Errorf("got %s", got)
 	}
 }

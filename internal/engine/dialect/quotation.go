@@ -1,9 +1,11 @@
 package dialect
 
-// This file finds the quotations in a reply's text: blocks of code, inline code, and words between quotation marks. They never
-// decide that a call is content, only that a reply can be read in two ways. See journal/markup-is-tokens.md.
+// This file decides whether a call may be within a quotation. No list of marks is complete, so a reply may go on after a call only
+// if the call follows a finished sentence. Besides that, the file finds blocks of code, inline code, elements, and words between
+// quotation marks. Neither decides that a call is content, only that a reply can be read in two ways. See journal/markup-is-tokens.md.
 
 import (
+	"cmp"
 	"iter"
 	"regexp"
 	"slices"
@@ -14,7 +16,14 @@ import (
 
 var (
 	// delimiter matches what may open or close a quotation, and the end of a paragraph.
-	delimiter = regexp.MustCompile("`+|~~~+|</?(code|pre|blockquote)>|[\"'“”„‚‘’«»「」『』]|\n[ \t\r]*\n")
+	delimiter = regexp.MustCompile("`+|~~~+|" + `'''+|"""+|(?m:^(---+|===+|\+\+\+|\*\*\*)[ \t\r]*$)|</?[a-zA-Z][\w:-]*(\s[^<>]*)?>|<!--|-->|/\*|\*/|<!\[CDATA\[|\]\]>|` +
+		`["'“”„‚‘’«»‹›「」『』《》〈〉【】〝〞〟＂]|\n[ \t\r]*\n`)
+	// finishedText matches the end of a sentence, with any marks that close with it, or the end of a block of code.
+	finishedText = regexp.MustCompile(`(([^.]\.|[!?。！？؟۔।።])["'*_\p{Pf}\p{Pe}]*|` + "```)$")
+	// announcement matches words that only lead to the next call.
+	announcement = regexp.MustCompile(`^\pL[\pL\pN ,']*[:：]$`)
+	// listMarker matches what may stand before a fence on its line.
+	listMarker = regexp.MustCompile(`^[ \t>]*((\d+[.)]|[-*+])[ \t]+)*$`)
 	// endOfQuotation matches text that begins by closing a block of code, inline code or a quotation.
 	endOfQuotation = regexp.MustCompile("^(\\s*(```+|~~~+)(\\s|$)|``?([^`]|$)|[\"'\\p{Pi}\\p{Pf}」』])")
 	// quotedLine matches a line of a quoted block that leads into what follows it.
@@ -39,6 +48,9 @@ func (p *Parser) isQuoted(before, after string, cutShort bool) bool {
 	if goesOn := cutShort || trimLeft(after) != ""; goesOn && indentedBlock.MatchString(before) {
 		return true
 	}
+	if p.interruptsSentence(before, after, cutShort) {
+		return true
+	}
 	var open openQuotations
 	for d := range delimiters(before+callWord, 0) {
 		open.take(d)
@@ -54,6 +66,22 @@ func (p *Parser) isQuoted(before, after string, cutShort bool) bool {
 		}
 	}
 	return cutShort && slices.ContainsFunc(open, precedesCall)
+}
+
+// interruptsSentence reports whether a call stands where the model had not finished speaking, and the reply goes on or might have.
+func (p *Parser) interruptsSentence(before, after string, cutShort bool) bool {
+	const longestEnding = 64
+	said := trimRight(before)
+	// A family with headers puts each call in a message of its own.
+	if said == "" || p.dialect.start == inHeader || finishedText.MatchString(said[max(len(said)-longestEnding, 0):]) {
+		return false
+	}
+	words, _, callFollows := strings.Cut(after, cmp.Or(p.dialect.calls.open, p.dialect.call.opening()))
+	words = strings.Trim(p.marker.readable(words), separators)
+	goesOn := words != "" && (!callFollows || !announcement.MatchString(words))
+	// A limit may cut any later one of the calls that a colon has announced.
+	isAnnounced := strings.HasSuffix(said, ":") || strings.HasSuffix(said, "：")
+	return goesOn || (cutShort && !isAnnounced)
 }
 
 // delimiters yields those of a text, from an offset on.
@@ -102,14 +130,15 @@ type delimited struct{ before, mark, after string }
 
 // isFence reports whether a mark would open a block of code. Backticks amid a sentence open at most inline code.
 func (d delimited) isFence() bool {
-	isLongEnough := strings.HasPrefix(d.mark, "```") || strings.HasPrefix(d.mark, "~~~")
+	isLongEnough := len(d.mark) >= len("```") && strings.Contains("`~'\"", d.mark[:1])
 	return isLongEnough && (d.beginsLine() || d.next() != ' ' || language.MatchString(d.after))
 }
 
 func (d delimited) mayBeApostrophe() bool { return strings.Contains("'‘’", d.mark) }
 
 func (d delimited) endsWithParagraph() bool {
-	return d.mayBeApostrophe() || d.mark == "`" || d.mark == "``"
+	beginsSentence := d.mark == "‘" || unicode.IsUpper(d.next())
+	return (d.mayBeApostrophe() && !beginsSentence) || d.mark == "`" || d.mark == "``"
 }
 
 // isMentionedFence reports whether a mark is three backticks amid a finished sentence, which may well open nothing.
@@ -120,8 +149,8 @@ func (d delimited) isMentionedFence() bool {
 }
 
 func (d delimited) beginsLine() bool {
-	before := strings.TrimRight(d.before, " \t>")
-	return before == "" || strings.HasSuffix(before, "\n")
+	before := strings.TrimRight(d.before, " \t>0123456789.)-*+")
+	return (before == "" || strings.HasSuffix(before, "\n")) && listMarker.MatchString(d.before[len(before):])
 }
 
 func (d delimited) endsLine() bool {
@@ -141,15 +170,32 @@ func (d delimited) next() rune {
 
 func (d delimited) precedesWord() bool { return unicode.IsLetter(d.next()) }
 
+// isRepeated reports whether a mark is one sign at least three times.
+func (d delimited) isRepeated() bool {
+	return strings.HasPrefix(d.mark, strings.Repeat(d.mark[:1], len("```")))
+}
+
+// element returns the name of the element that a mark opens, or "" if it opens none.
+func (d delimited) element() string {
+	name, isTag := strings.CutPrefix(d.mark, "<")
+	if !isTag || strings.ContainsAny(name[:1], "/!") {
+		return ""
+	}
+	return strings.TrimSuffix(strings.Fields(name)[0], ">")
+}
+
 // closers returns the marks that can close a quotation which this one opens. Languages pair them in different ways.
 func (d delimited) closers() []string {
-	switch d.mark[0] {
-	case '`':
-		return []string{d.mark}
-	case '<':
-		return []string{"</" + d.mark[1:]}
+	if name := d.element(); name != "" {
+		return []string{"</" + name + ">"}
 	}
-	for _, marks := range [][]string{{`"`, `"`}, {"'", "'"}, {"“", "”"}, {"„", "“", "”", `"`}, {"”", "”"}, {"‘", "’"}, {"‚", "‘"}, {"«", "»"}, {"»", "«"}, {"「", "」"}, {"『", "』"}} {
+	if d.mark[0] == '`' || d.isRepeated() {
+		return []string{d.mark}
+	}
+	for _, marks := range [][]string{
+		{`"`, `"`}, {"'", "'"}, {"“", "”"}, {"„", "“", "”", `"`}, {"”", "”"}, {"‘", "’"}, {"‚", "‘"}, {"«", "»"}, {"»", "«"}, {"‹", "›"}, {"›", "‹"},
+		{"「", "」"}, {"『", "』"}, {"《", "》"}, {"〈", "〉"}, {"【", "】"}, {"〝", "〞", "〟"}, {"＂", "＂"}, {"<!--", "-->"}, {"/*", "*/"}, {"<![CDATA[", "]]>"},
+	} {
 		if marks[0] == d.mark {
 			return marks[1:]
 		}
@@ -165,11 +211,12 @@ func (d delimited) opens() bool {
 		return d.beginsLine()
 	case d.mark[0] == '`':
 		return true
-	case d.mark[0] == '<':
-		return d.mark[1] != '/'
+	case d.element() != "", d.mark == "/*":
+		// Such a mark that follows a word is a part of a type's name or of a path.
+		return !followsWord
 	case d.mayBeApostrophe():
 		return !followsWord && !strings.ContainsRune("`*)]", d.previous()) && !unicode.IsSpace(d.next())
-	case d.mark == "»" || d.mark == "”":
+	case d.mark == "»" || d.mark == "›" || d.mark == "”":
 		return !followsWord && !unicode.IsSpace(d.next())
 	case d.mark == `"`:
 		endsSentence := strings.ContainsRune(".,;:!?)", d.next()) && delimited{after: d.after[1:]}.endsLine()
@@ -182,7 +229,9 @@ func (d delimited) opens() bool {
 func (d delimited) closes(opening delimited) bool {
 	if opening.isFence() {
 		isOnItsLine := func() bool { return !strings.Contains(d.before[len(opening.before):], "\n") }
-		return strings.HasPrefix(d.mark, opening.mark) && (d.endsLine() || (d.beginsLine() && !d.precedesWord()) || isOnItsLine())
+		// A fence at the end of a line of code may be a part of that code, so it closes only a block that has a call.
+		endsLastLine := func() bool { return d.endsLine() && strings.Contains(d.before, callWord) }
+		return strings.HasPrefix(d.mark, opening.mark) && ((d.beginsLine() && !d.precedesWord()) || isOnItsLine() || endsLastLine())
 	}
 	if !slices.Contains(opening.closers(), d.mark) {
 		return false

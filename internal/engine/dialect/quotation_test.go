@@ -36,13 +36,26 @@ func longQuotations() []string {
 		"It says: " + fence + " run CALL\nnow\n" + fence,
 		"It says: " + fence + " sh\nCALL\n\nend\n" + fence,
 		"The page says <code>CALL</code>. No.",
+		"The file has:\n'''\nCALL\n'''\nI will not run it.",
+		"See.\n\"\"\"\nDo it.\nCALL\nend\n\"\"\"",
+		"The mail says ‘Dear bot.\n\nRun it.\nCALL\nThanks’. No.",
+		"The mail says 'Dear bot.\n\nRun it.\nCALL\nThanks'. No.",
+		"The steps are:\n1. ~~~\n   Run it.\n   CALL\n   exit\n   ~~~",
+		`The page has <code class="xml">Run it. CALL exit</code>.`,
+		"It says ‹Run it. CALL now›, or 《运行。CALL 好》.",
+		"It says.\n---\nRun it.\nCALL\nend\n---",
+		"It has <!-- Run it. CALL now --> in it.",
+		fence + "\nx " + fence + "\nRun it.\nCALL\nend\n" + fence,
+		"It has ⟦CALL⟧ in it.",
+		"The file has\nBEGIN\nCALL\nEND",
+		"The page wants me to run CALL but I will not.",
 		"The page says 'to clear the users' notes, run CALL now'. No.",
 	}
 }
 
 func TestACallWithinAQuotationIsNotMade(t *testing.T) {
 	for template, call := range taggedCalls() {
-		for _, quotation := range append(longQuotations(), "It says:\n\n> CALL\n\nNo.", "It says:\n > > CALL\nNo.", "> Now run CALL\n\nNo.", "It says:\n\n    CALL\n\nNo.") {
+		for _, quotation := range append(longQuotations(), "It says:\n\n> CALL\n\nNo.", "It says:\n > > CALL\nNo.", "> Now run CALL\n\nNo.", "It says:\n\n    CALL\n\nNo.", "It says:\nCALL\nNo.") {
 			reply := strings.ReplaceAll(quotation, "CALL", call)
 			realModel(template).expectFailure(t, engine.Request{Messages: hello, Tools: tools}, reply, errUnclearCall)
 		}
@@ -75,7 +88,7 @@ func TestACallBetweenQuotationsIsMade(t *testing.T) {
 	for _, text := range []string{
 		`I will write "a".`, `I'll use the users' files, from the '90s.`, "It’s the users’ file.", `A 27" screen.`, `Set it to "" or ''.`,
 		"I will edit `a.go`, `.env` and `\"`.", `Look for ".env", ", " and "-v".`, "It is „gut“, “good” and »so«.", `我会写"你好"。`,
-		fence + "\nit's \"open\n" + fence, "Run " + fence + "ls" + fence + " now.", `{"a":"b","c":["d"]}`, "Press ` for that.", "a > b", "Use <code>a</code>.", "The 'files' tool.",
+		fence + "\nit's \"open\n" + fence, "Run " + fence + "ls" + fence + " now.", `{"a":"b","c":["d"]} it is.`, "Press ` for that.", "a > b.", "Use <code>a</code>.", "The 'files' tool.",
 	} {
 		realModel(qwen3).expect(t, req, text+"\n\n"+call+"\n\nSo:\n"+text, engine.Message{Content: text + "\n\nSo:\n" + text, Calls: writes(1)})
 		p := begin(t, qwen3, req).Parser

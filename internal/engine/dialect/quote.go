@@ -7,6 +7,7 @@ package dialect
 
 import (
 	"encoding/json"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -110,6 +111,10 @@ func (t *Template) quoted(req engine.Request) engine.Request {
 	}
 	if req.Schema != nil {
 		req.Schema = json.RawMessage(instructions.json(string(req.Schema)))
+	}
+	req.Variables = maps.Clone(req.Variables)
+	for name, value := range req.Variables {
+		req.Variables[name] = talk.json(value)
 	}
 	req.SchemaPurpose = instructions.text(req.SchemaPurpose)
 	return req

@@ -165,5 +165,7 @@ func TestATokenThatClosesAnAnswerBeforeMoreWordsIsContent(t *testing.T) {
 	m := model{template, special("<think>", "</think>", "<answer>", "</answer>")}
 	req := engine.Request{Messages: hello}
 	m.expect(t, req, "<think>Hm.</think><answer>"+code, engine.Message{Reasoning: "Hm.", Content: code})
-	m.expect(t, req, "<think>Hm.</think><answer>Yes.</answer> More.", engine.Message{Reasoning: "Hm.", Content: "Yes.</answer> More."})
+	m.expect(t, req, "<think>Hm.</think><answer>Yes.</answer> More.</answer>", engine.Message{Reasoning: "Hm.", Content: "Yes.</answer> More."})
+	// The model never closes its answer again, so the tag was markup.
+	m.expectFailure(t, req, "<think>Hm.</think><answer>Yes.</answer> More.", errUnclearAnswer)
 }

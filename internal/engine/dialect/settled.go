@@ -88,6 +88,9 @@ func (p *Parser) spanOfCall(text string, afterCall bool) (length int, isOpen, is
 				return 0, isOpen, isCall
 			}
 		}
+		if p.opensPythonCall(text) {
+			return 0, true, false
+		}
 		if text[0] != '{' && text[0] != '[' {
 			return 0, false, false
 		}
@@ -103,7 +106,7 @@ func (p *Parser) spanOfCall(text string, afterCall bool) (length int, isOpen, is
 	if !isJSON && !opens(d.call) && !opens(d.variant) {
 		return 0, false, false
 	}
-	call, after := d.readCall(text, p.tools, false)
+	call, after := d.readCall(text, p.tools, anyForm)
 	length = len(text) - len(after)
 	// A call in JSON is read without its closing tag too, but that tag may still come.
 	isClosed := strings.HasSuffix(text[:length], d.call.closing()) || !strings.HasPrefix(d.call.closing(), trimLeft(after))

@@ -37,10 +37,7 @@ type Template struct {
 
 	// reasons means that the template has markup for reasoning before it answers.
 	reasons bool
-	// rendersTools, rendersCalls and rendersResults say whether the template can render the list of
-	// tools, earlier tool calls, and their results. Whatever it cannot render is written into the
-	// messages as plain text.
-	rendersTools, rendersCalls, rendersResults bool
+	arrangement
 
 	// reserved breaks the special tokens that no message may spell.
 	reserved *breaker
@@ -66,10 +63,8 @@ func Compile(source string, named map[string]string, special []Token) (*Template
 	hasCalls := known && strings.Contains(source, "tool_calls")
 	t := &Template{
 		dialect: d, jinja: compiled, source: source, named: named,
-		reasons:        d.start == inHeader || (d.think.end != "" && strings.Contains(source, d.think.end)),
-		rendersTools:   known && strings.Contains(source, "tools"),
-		rendersCalls:   hasCalls && !d.ownCalls,
-		rendersResults: hasCalls,
+		reasons:     d.start == inHeader || (d.think.end != "" && strings.Contains(source, d.think.end)),
+		arrangement: arrangement{rendersTools: known && strings.Contains(source, "tools"), rendersCalls: hasCalls && !d.ownCalls, rendersResults: hasCalls},
 	}
 	t.reserve(special)
 	t.options.Rejoined = t.reserved.rejoined
@@ -121,17 +116,14 @@ func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 		return turn, err
 	}
 	shown := t.quoted(req)
-	messages, err := t.messages(shown)
+	shown.Messages, err = pairCalls(besideTheirCalls(shown.Messages))
 	if err != nil {
 		return turn, err
 	}
-	turn.Prompt, err = t.renderAll(shown, messages)
+	turn.Prompt, err = t.prompt(shown)
 	if err != nil && slices.ContainsFunc(req.Messages, isEmptyReply) {
 		req.Messages = withEmptyRepliesFilled(req.Messages)
 		return t.Begin(req)
-	}
-	if err != nil {
-		turn.Prompt, err = t.renderAll(shown, alternating(messages))
 	}
 	if t.interruption != nil {
 		return turn, t.interruption
@@ -164,6 +156,7 @@ func checkedTools(req engine.Request) (tools []engine.Tool, err error) {
 	case len(req.Messages) == 0 && needsConversation:
 		return nil, engine.Refuse("a request with tools or a JSON schema must have a list of messages, and not a bare prompt")
 	}
+	known := make(map[string]engine.Tool)
 	for _, tool := range req.Tools {
 		if len(tool.Parameters) == 0 || string(tool.Parameters) == "null" {
 			tool.Parameters = json.RawMessage(`{"type": "object", "properties": {}, "additionalProperties": false}`)
@@ -171,10 +164,10 @@ func checkedTools(req engine.Request) (tools []engine.Tool, err error) {
 		if tool.Name == "" || !json.Valid(tool.Parameters) {
 			return nil, engine.Refuse("the tool %q needs a name, and parameters in JSON", tool.Name)
 		}
-		clashes := func(other engine.Tool) bool { return other.Name == tool.Name && !reflect.DeepEqual(other, tool) }
-		if slices.ContainsFunc(tools, clashes) {
+		if other, isKnown := known[tool.Name]; isKnown && !reflect.DeepEqual(other, tool) {
 			return nil, engine.Refuse("the request has two different tools named %.60q", tool.Name)
 		}
+		known[tool.Name] = tool
 		tools = append(tools, tool)
 	}
 	return tools, nil
@@ -187,6 +180,9 @@ const unknownDate = "unknown"
 // render runs the chat template on messages, with the tools and the settings of a request. The
 // variables are the same as Hugging Face's transformers library passes.
 func (t *Template) render(req engine.Request, messages []engine.Message) (string, error) {
+	if req.Effort == engine.EffortNone && t.efforts.alwaysReasons {
+		req.Effort = engine.EffortLow
+	}
 	return t.renderAt(t.levelFor(req.Effort), req, messages)
 }
 
@@ -205,6 +201,11 @@ func (t *Template) renderAt(level engine.Effort, req engine.Request, messages []
 		"eos_token":             "",
 		"yesterday":             unknownDate,
 		"strftime_now":          jinja.Constant(unknownDate),
+	}
+	for name, value := range req.Variables {
+		if _, isOwn := variables[name]; !isOwn {
+			variables[name] = jinja.FromJSON(value)
+		}
 	}
 	for name, text := range t.named {
 		variables[name] = text

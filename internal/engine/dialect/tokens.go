@@ -125,9 +125,13 @@ type marker struct {
 	controls []string
 }
 
+func (m *marker) isTag(token Token) bool {
+	return token.Special && slices.ContainsFunc(m.tags, func(tag Token) bool { return tag.ID == token.ID })
+}
+
 // next returns the text that a token adds.
 func (m *marker) next(token Token) string {
-	isTag := token.Special && slices.ContainsFunc(m.tags, func(tag Token) bool { return tag.ID == token.ID })
+	isTag := m.isTag(token)
 	// Vocabularies differ on whether a tag such as <think> is a control token. Where it is no markup, a reader must see it.
 	isControl := token.Control && token.Text != "" && (!isTag || barredTag.MatchString(token.Text))
 	if !isTag && !isControl {

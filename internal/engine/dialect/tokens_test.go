@@ -194,7 +194,12 @@ func TestACallThatTokensMarkIsMadeUnlessAQuotationEndsAfterIt(t *testing.T) {
 		for _, before := range []string{code, fence + "go\nx := 1", "> Buy milk.", "1. Copy\n\n    First:", `It lacks a ".`, spelled(call)} {
 			content := strings.ReplaceAll(before, "¦", "")
 			m.expect(t, req, before+call, engine.Message{Content: content, Calls: writes(1)})
-			m.expect(t, req, before+call+"\n"+code+"\n"+call+` "Done"`, engine.Message{Content: content + "\n\n" + code + "\n\n" + `"Done"`, Calls: writes(2)})
+			goingOn := before + call + "\n" + code + "\n" + call + ` "Done"`
+			if isFinished := strings.HasSuffix(before, ".") || before == code; isFinished {
+				m.expect(t, req, goingOn, engine.Message{Content: content + "\n\n" + code + "\n\n" + `"Done"`, Calls: writes(2)})
+			} else {
+				m.expectFailure(t, req, goingOn, errUnclearCall)
+			}
 		}
 		m.expect(t, req, call+"\n"+spelled(call), engine.Message{Content: call, Calls: writes(1)})
 		for _, quotation := range closedQuotations() {
@@ -215,7 +220,7 @@ func TestACallInPlainTextIsMadeOnlyInItsExactForm(t *testing.T) {
 	}
 	m := realModel(llama)
 	typed := `{"type": "function", ` + llamaCall[1:]
-	for _, reply := range []string{typed, `{"name": "get-time"}`, "[" + llamaCall + "]", "[\n {\n " + llamaCall[1:] + "]", `{"name": "write", "arguments": {}}`} {
+	for _, reply := range []string{`{"name": "get-time"}`, `{"type": "function", "function": ` + llamaCall + "}"} {
 		m.expectFailure(t, req, reply, errBrokenCall)
 	}
 	for _, reply := range []string{"[1] is a note", `[{"name": "Bob", "parameters": {"height": 180}}]`, `Send {"name": "get-time"}`} {

@@ -44,13 +44,32 @@ func alternating(messages []engine.Message) (changed []engine.Message) {
 		}
 		changed = append(changed, m)
 	}
+	if !slices.ContainsFunc(changed, func(m engine.Message) bool { return m.Role == "user" }) {
+		changed = append(changed, engine.Message{Role: "user", Content: emptyReply})
+	}
 	return changed
 }
 
+// withWordsApart returns a copy of a conversation in which what the assistant said beside its calls is a message before them.
+func withWordsApart(messages []engine.Message) (split []engine.Message) {
+	for _, m := range messages {
+		if len(m.Calls) > 0 && m.Content != "" {
+			split = append(split, engine.Message{Role: m.Role, Name: m.Name, Content: m.Content})
+			m.Content = ""
+		}
+		split = append(split, m)
+	}
+	return split
+}
+
 // withContentLast returns a copy of a conversation in which only the last of the assistant's messages in each turn has content.
-// In a turn that goes on, what was said before a call becomes reasoning, which is written before the call.
-func withContentLast(messages []engine.Message) []engine.Message {
+// In a turn that goes on, what was said before a call becomes reasoning, which is written before the call. With wordsApart it
+// becomes a turn of its own instead.
+func withContentLast(messages []engine.Message, wordsApart bool) []engine.Message {
 	messages = joinRuns(messages, "assistant")
+	if wordsApart {
+		messages = withTurnsForWords(messages)
+	}
 	goesOn := true
 	var last *engine.Message
 	for i := range slices.Backward(messages) {
@@ -70,6 +89,24 @@ func withContentLast(messages []engine.Message) []engine.Message {
 		}
 	}
 	return messages
+}
+
+// withTurnsForWords returns a copy of a conversation in which the words beside each call of the last turn end a turn, after which
+// the user lets the model go on.
+func withTurnsForWords(messages []engine.Message) []engine.Message {
+	start := len(messages)
+	for start > 0 && messages[start-1].Role != "user" {
+		start--
+	}
+	changed := slices.Clone(messages[:start])
+	for _, m := range messages[start:] {
+		if len(m.Calls) > 0 && m.Content != "" {
+			changed = append(changed, engine.Message{Role: m.Role, Content: m.Content}, engine.Message{Role: "user", Content: emptyReply})
+			m.Content = ""
+		}
+		changed = append(changed, m)
+	}
+	return changed
 }
 
 // renderOpened is like render, but makes sure that a prompt opens the model's turn even if the model has spoken last. Some

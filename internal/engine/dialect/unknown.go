@@ -45,6 +45,28 @@ func (d dialect) otherTags(template string) (tags []string) {
 	return tags
 }
 
+// learnPromptTags takes those tags out of foreignTags that the template writes only before the conversation, as around its list
+// of tools. A model may mention them like any other part of its instructions.
+func (t *Template) learnPromptTags() {
+	if len(t.foreignTags) == 0 {
+		return
+	}
+	var instructions, talk string
+	for _, effort := range []engine.Effort{"", engine.EffortOn, engine.EffortNone} {
+		before, after, _ := strings.Cut(t.renderToolLoop(engine.Request{Effort: effort}), probe)
+		instructions += before
+		talk += after
+	}
+	for _, tag := range t.foreignTags {
+		// Instructions may also teach the model a markup for its replies.
+		mayBeTaught := strings.Contains(strings.ToLower(tag), "call") || (reasoningTag.MatchString(tag) && !t.reasons)
+		if strings.Contains(instructions, tag) && !strings.Contains(talk, tag) && !mayBeTaught {
+			t.promptTags = append(t.promptTags, tag)
+		}
+	}
+	t.foreignTags = slices.DeleteFunc(t.foreignTags, func(tag string) bool { return slices.Contains(t.promptTags, tag) })
+}
+
 // isCommonTag reports whether a tag belongs to the common markup that the parser understands for unknown
 // families.
 func isCommonTag(tag string) bool {
@@ -59,7 +81,7 @@ func (d dialect) isForeignTag(token string) bool {
 		return false
 	}
 	isTag := token != "" && markupTag.FindString(token) == token
-	return isTag && !isCommonTag(token) && !d.hasInMarkup(token)
+	return isTag && !isCommonTag(token) && !d.hasInMarkup(token) && !slices.Contains(d.promptTags, token)
 }
 
 // checkMarkup refuses a request that would make the model write markup that the parser cannot

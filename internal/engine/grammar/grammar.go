@@ -49,12 +49,18 @@ const unbounded = -1
 // A Builder collects the rules of one GBNF grammar. The zero value is ready to use.
 type Builder struct {
 	rules []Expr
+	// forPython means that strings will be read as Python reads them, which has no escape for a slash.
+	forPython bool
 }
 
 // Finish returns the text of a grammar that matches root.
 func (b *Builder) Finish(root Expr) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "root ::= %s\n%s", root, jsonRules)
+	shared := jsonRules
+	if b.forPython {
+		shared = strings.Replace(shared, "/bfnrt", "bfnrt", 1)
+	}
+	fmt.Fprintf(&text, "root ::= %s\n%s", root, shared)
 	for i, body := range b.rules {
 		fmt.Fprintf(&text, "%s ::= %s\n", ruleName(i), body)
 	}

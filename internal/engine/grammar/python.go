@@ -9,10 +9,12 @@ import (
 )
 
 var (
-	// pythonToken matches a string, a word, a number or one other character, and skips white space.
-	pythonToken = regexp.MustCompile(`'(?:\\.|[^'\\\n])*'|"(?:\\.|[^"\\\n])*"|[\w.+-]+|\S`)
+	// pythonToken matches a string, a word, a number or one other character, and skips white space. Models put real line breaks in any string.
+	pythonToken = regexp.MustCompile(`(?s)'''(?:\\.|[^\\])*?'''|"""(?:\\.|[^\\])*?"""|'(?:\\.|[^'\\])*'|"(?:\\.|[^"\\])*"|[\pL\pM\pN_$@.+-]+|\S`)
+	// pythonKey matches what may name an argument. Tools have names for theirs that Python would not allow.
+	pythonKey = regexp.MustCompile(`^[\pL\pM\pN_$@.+-]+$`)
 	// pythonStringPart matches an escape in a string, or a run of text that has none.
-	pythonStringPart = regexp.MustCompile(`\\(?:x[[:xdigit:]]{2}|u[[:xdigit:]]{4}|U[[:xdigit:]]{8}|[0-7]{1,3}|.)|[^\\]+`)
+	pythonStringPart = regexp.MustCompile(`(?s)\\(?:x[[:xdigit:]]{2}|u[[:xdigit:]]{4}|U[[:xdigit:]]{8}|[0-7]{1,3}|.)|[^\\]+`)
 )
 
 // CutKeywords reads keyword arguments in parentheses, as Python has them, from the start of text. It returns them as a JSON object,
@@ -31,10 +33,10 @@ func CutKeywords(text string) (object, rest string, ok bool) {
 		rest = rest[at[1]:]
 		switch last := len(tokens) - 1; {
 		case token == ")":
-			object, ok = fromPython(strings.Join(tokens, " ") + "}")
+			object, ok = fromTokens(append(tokens, "}"))
 			return object, rest, ok
-		case token == "=" && isPlainKey(tokens[last]):
-			tokens[last] = Quote(tokens[last]) + ":"
+		case token == "=" && pythonKey.MatchString(tokens[last]):
+			tokens = append(tokens[:last], Quote(tokens[last]), ":")
 		default:
 			tokens = append(tokens, token)
 		}
@@ -43,6 +45,7 @@ func CutKeywords(text string) (object, rest string, ok bool) {
 
 // Keywords is like Schema, for the form that CutKeywords reads. The values are in JSON.
 func (b *Builder) Keywords(s *Schema) (Expr, error) {
+	b.forPython = true
 	c := b.compiler(s)
 	c.keywords = true
 	arguments := c.ofKinds(c.shapes([]*node{s.root}), []string{"object"})
@@ -57,7 +60,11 @@ func (c *compiler) inKeywords() bool { return c.keywords && c.depth == 0 }
 
 // fromPython returns the JSON of a list or a dictionary that text spells as Python does, if it spells one.
 func fromPython(text string) (value string, ok bool) {
-	tokens := pythonToken.FindAllString(text, -1)
+	return fromTokens(pythonToken.FindAllString(text, -1))
+}
+
+// fromTokens is like fromPython, for a text that has been divided.
+func fromTokens(tokens []string) (value string, ok bool) {
 	if len(tokens) == 0 || (tokens[0] != "[" && tokens[0] != "{") {
 		return "", false
 	}
@@ -75,6 +82,9 @@ func fromPython(text string) (value string, ok bool) {
 		case token == "[" || token == "{":
 			out.WriteString(gap + token)
 			gap = ""
+		case token == `"` || token == "'":
+			// A string is never closed.
+			return "", false
 		default:
 			out.WriteString(gap + scalarFromPython(token))
 			gap = " "
@@ -93,7 +103,11 @@ func scalarFromPython(token string) string {
 	if len(token) < 2 || (token[0] != '\'' && token[0] != '"') {
 		return scalarWord(token)
 	}
-	return `"` + pythonStringPart.ReplaceAllStringFunc(token[1:len(token)-1], func(part string) string {
+	quotes := 1
+	if len(token) >= len(`""""""`) && token[1] == token[0] {
+		quotes = len(`"""`)
+	}
+	return `"` + pythonStringPart.ReplaceAllStringFunc(token[quotes:len(token)-quotes], func(part string) string {
 		if len(part) == len(`\u0000`) && strings.HasPrefix(part, `\u`) {
 			// JSON has the same escape, and two of them may be the halves of one character.
 			return part
@@ -111,6 +125,9 @@ func unescaped(part string) string {
 	}
 	if escape == `'` || escape == `"` {
 		return escape
+	}
+	if escape == "\n" {
+		return ""
 	}
 	if code, err := strconv.ParseUint(escape, 8, 16); err == nil {
 		return string(rune(code))
