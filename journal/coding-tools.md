@@ -22,6 +22,7 @@ The other fields were taken from the types in OpenAI's and Anthropic's JavaScrip
 - **List the harmless fields.** That was the first fix, and it lasts until a client's next version. So an unknown field also passed if it was off, or was named for caching, billing, routing or logging. A near miss never passes.
   A new setting that is on is refused. That is the one case in which a client's update can stop a chat, and the error names the field.
   The rule is a guess from a name. `add_bos_token: false` and `cache_type_k` passed it, and listing such names left the next one to be ignored. So `false` now passes only under a name that is known to be off by default, or that says so, as `disable_` does.
+  Names with "cache" and empty objects [passed in the same way](bugs/empty-schema-and-guessed-fields-are-ignored.md), so those are lists too.
   The five recordings and the vendors' packages send no other.
 - **Take unknown fields in a message or a tool for notes.** All that had been listed there were, and e4034fa7 ignored them. Content under a wrong name was then dropped with status 200. Two patches followed: a list of 37 names for content, and a rule for a message that has nothing else.
   Neither could say that the next unknown field is harmless, so both went, and the short lists came back. The five recordings and the packages of `TestRealClients` pass unchanged.

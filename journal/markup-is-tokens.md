@@ -1,7 +1,7 @@
 # Telling a model's markup from a quotation of it
 
 **Decision.** Where the vocabulary has a token for a tag, only that token is markup, for the parser and for the grammar. Where it has none, a call is made only if it is all of the answer,
-in the template's own form, and a reply that can be read both ways fails. The parser reads fences and quotation marks only [to fail a reply whose call is plainly within them](bugs/quoted-call-is-made.md). This stands. [The reference](../docs/contributing/engines.md#replies) has the rules and their limit.
+and a reply that can be read both ways fails. The parser reads fences and quotation marks only [to fail a reply whose call is plainly within them](bugs/quoted-call-is-made.md). This stands. [The reference](../docs/contributing/engines.md#replies) has the rules and their limit.
 
 ## The problem
 
@@ -38,7 +38,7 @@ The three rules are for the real token. An opening tag that no call follows is c
 or a quotation mark closes straight after it. Each looks at the characters beside the tag.
 
 For plain text, we first meant to allow words before a call, since Qwen3's template has that form. But "A call looks like this:" is such words, and no rule tells it from "Let me see."
-So a model that is taught to call tools in plain text is now told to write nothing else. The price is that Llama's "I will look. {call}", its lists of calls and a bare name now fail, where they were made.
+So a model that is taught to call tools in plain text is now told to write nothing else. The price is that Llama's "I will look. {call}" and a bare name now fail, where they were made. [Its other forms](bugs/llamas-other-forms-of-a-call-fail.md) are read if they are the whole answer.
 `tool_choice: "required"` always gets the exact form. After `<|python_tag|>` or `<|python_end|>` the token has settled it, and other spellings of one call are still read.
 
 A model tends to repeat the tokens that it is shown. So a tag that a user, a tool or an earlier reply quotes now reaches it as ordinary text. Before, a spelled tag in a reply came back in the next turn as the real token.

@@ -301,7 +301,7 @@ func TestNoParameterIsSilentlyIgnored(t *testing.T) {
 		"tool_choice":  `"tool_choice": "required"`,
 		"yaml":         `"response_format": {"type": "yaml"}`,
 		"new_sampler":  `"new_sampler": 3`,
-		"new_switch":   `"chat_template_kwargs": {"new_switch": true}`,
+		"new_switch":   `"chat_template_kwargs": {"new_switch": [true]}`,
 		"audio":        `"messages": [{"role": "assistant", "audio": {"id": "7"}}]`,
 	} {
 		if w := post(says(nil), start+field+"}"); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), name) {

@@ -117,7 +117,7 @@ func TestNewerFieldsAreHonouredOrChangeNothing(t *testing.T) {
 		{messagesPath, `"context_management": {"edits": [{"type": "compact_20260112"}]}`, plain},
 		{chatPath, `"prompt_cache_options": {"ttl": "30m"}, "usage": {"include": true}`, plain},
 		{responsesPath, `"reasoning": {"mode": "standard"}, "max_tool_calls": 3, "tools": [{"type": "tool_search"}]`, plain},
-		{chatPath, `"echo": false, "return_novelty": false, "novel_cache_hint": "a", "promptCacheKey": "b", "x-vendor": 1`, plain},
+		{chatPath, `"echo": false, "return_novelty": false, "cache_salt": "a", "promptCacheKey": "b", "x-vendor": 1`, plain},
 		{chatPath, `"tools": [{"type": "function", "cache_control": 1, "function": {"name": "f", "disable_novelty": false}}]`, "; +f;"},
 		{messagesPath, messages(`{"role": "user", "timestamp": 1, "content": [{"type": "text", "text": "hello", "novelty": []}]}`), plain},
 		{responsesPath, items(`{"role": "user", "metadata": 1, "content": [{"type": "input_text", "text": "hello", "_novelty": 1}]}`), plain},

@@ -1,6 +1,6 @@
-# The token `</answer>` stays in the content if words follow it
+# The token `</answer>` stayed in the content if words followed it
 
-**Inherent.** Nothing that the model wrote is lost.
+**Fixed.**
 
 **Found by** a reading of the code, and then by a test.
 
@@ -11,7 +11,7 @@
 **What was tried.** Commit 2692e0b0 took the last such token for markup. An outside test found two worse faults, so we undid it.
 A reply that was cut after `s.split("</answer>")` lost the tag from its code. And the words after the token had to be held until the reply ended, so a stop string among them did not stop the model.
 
-**Why no rule is left.** The first of these replies is the beginning of the second, token for token.
+**Why the tag cannot be removed.** The first of these replies is the beginning of the second, token for token.
 
 | reply | the first `</answer>` is |
 |---|---|
@@ -19,6 +19,10 @@ A reply that was cut after `s.split("</answer>")` lost the tag from its code. An
 | `<answer>42</answer> That is how the file ends.</answer>` | text, which the model quotes from the file |
 
 A stream must send or drop the tag before it sends `That`, and there the two are the same. A rule that reads the characters beside the tag therefore drops it from both, and loses the second's text, or keeps it in both.
-Waiting for the end was the attempt above. Even that cannot judge a reply that a limit cuts after `That`. Of the two errors, we keep the one that loses nothing.
+Waiting for the end was the attempt above. Even that cannot judge a reply that a limit cuts after `That`.
+
+**Fix.** The reply's end tells the two apart, too late to remove the tag but not to fail. A reply that the model ends with its answer still open, after such a token, fails. A token straight after a quotation mark is a mention.
+
+**Cost.** An answer with a remark after it fails. One that a limit cuts still has the tag.
 
 **Test.** `TestATokenThatClosesAnAnswerBeforeMoreWordsIsContent`.

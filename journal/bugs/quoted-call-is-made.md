@@ -14,7 +14,7 @@ Two simpler rules were rejected. To fail every call that has words on both sides
 CommonMark's own rule is wrong here too: after a forgotten fence, it takes the end of the next block for the end of the first. So a mark that looks like an opening, such as a fence with a language, never closes anything.
 This is not [the guessing that was removed](../markup-is-tokens.md): it never makes a call, and turns one into content only where the request forbids calls.
 
-**Cost.** A meant call fails if a stray opening mark precedes it and a matching closer follows. A quotation that has no marks, or that the model never closes, is still taken for a call, since its tokens are those of a meant one.
+**Cost.** A meant call fails if a stray opening mark precedes it and a matching closer follows. A quotation that ends the reply unclosed is still taken for a call, since its tokens are those of a meant one. [A later rule](call-in-closed-quotation-marks-is-made.md) covers marks that the list lacks.
 
 **No simpler rule.** We tried the plainest one: a call is quoted if some mark comes an odd number of times before it, and comes again after it or the reply is cut. It fails seven of the tests, some by making a quoted call, and some by failing a meant one.
 The tests have pairs that differ only in wording, such as `'docs' folder` and `'admins' tools`, so any rule that passes them must weigh each mark's neighbours, as `quotation.go` does.

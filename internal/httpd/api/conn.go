@@ -13,12 +13,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 )
 
-const (
-	// MaxRequestBytes limits the size of a request.
-	MaxRequestBytes = 16 << 20
-	// writeTimeout ends a chat whose client has stopped reading, which releases the slices that the chat holds.
-	writeTimeout = time.Minute
-)
+// writeTimeout ends a chat whose client has stopped reading, which releases the slices that the chat holds.
+const writeTimeout = time.Minute
 
 // Dialect turns a failure into the JSON error body of one API.
 type Dialect func(*Failure) any
@@ -74,7 +70,10 @@ func (c *Conn) Read(v any, harmless ...string) error {
 	// The whole body is read first, because Go's HTTP server notices that a client has disconnected only after that.
 	body, err := io.ReadAll(http.MaxBytesReader(c.w, c.Request.Body, MaxRequestBytes))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return Fail(http.StatusRequestEntityTooLarge, "too_large", "the request is too large; the limit is %d bytes", MaxRequestBytes)
+		return TooLarge("the limit is %d bytes", MaxRequestBytes)
+	}
+	if countObjects(body) > maxRequestObjects {
+		return TooLarge("the limit is %d JSON objects, such as messages, parts and tools", maxRequestObjects)
 	}
 	if err == nil {
 		err = Unmarshal(body, v, harmless...)

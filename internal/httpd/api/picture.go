@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -12,8 +13,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/bitmap"
 )
 
-// maxNewPictures limits the pictures of a new message, which are decoded before any weights are fetched.
-const maxNewPictures = 32
+// decoding lets one picture at a time be decoded in this process, since a small file may take hundreds of megabytes.
+var decoding = make(chan struct{}, 1)
 
 // A pictureAddress is OpenAI's image_url. In JSON it is an object, or only its URL.
 type pictureAddress struct{ URL, Detail string }
@@ -63,13 +64,21 @@ func decodePicture(encoded string) ([]byte, error) {
 }
 
 // need marks the pictures of the user's newest message as needed. It returns an error if one of them is damaged.
-func need(pictures []engine.Picture) error {
+func need(ctx context.Context, pictures []engine.Picture) error {
 	if len(pictures) > maxNewPictures {
 		return engine.Refuse("a message may have at most %d images", maxNewPictures)
 	}
 	for i := range pictures {
 		pictures[i].Needed = true
-		if _, err := bitmap.Decode(pictures[i].File); err != nil {
+		if err := context.Cause(ctx); err != nil {
+			return err
+		}
+		if err := send(ctx, decoding, struct{}{}); err != nil {
+			return err
+		}
+		_, err := bitmap.Decode(pictures[i].File)
+		<-decoding
+		if err != nil {
 			return engine.Refuse("image %d of the last message cannot be used: %v", i+1, err)
 		}
 	}

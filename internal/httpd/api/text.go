@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -137,42 +135,6 @@ func (p *plainParts) UnmarshalJSON(raw []byte) error {
 		}
 	}
 	return p.Text.UnmarshalJSON(raw)
-}
-
-// mediaType matches the types of the parts that hold a picture, a sound, a film or a file.
-var mediaType = regexp.MustCompile(`image|screenshot|audio|video|file$|^document$`)
-
-// Recount tells in words of a JSON object that the model cannot be given as it is, such as a sound, or the record of a tool that
-// another server has run.
-func Recount(raw []byte) Text {
-	kind := TypeOf(raw)
-	foreign := fmt.Sprintf("a new message may have only text and images, and no content of type %.20q", kind)
-	if mediaType.MatchString(kind) {
-		return Text{Words: engine.Unseen(kind), Foreign: foreign}
-	}
-	var decoded any
-	_ = json.Unmarshal(raw, &decoded) // The request has already been decoded once.
-	dropUnreadable(decoded)
-	return Text{Words: encode(decoded), Foreign: foreign}
-}
-
-// dropUnreadable deletes what is encoded or encrypted from a decoded JSON value, and what differs from one request to the next.
-func dropUnreadable(value any) {
-	switch value := value.(type) {
-	case []any:
-		for _, element := range value {
-			dropUnreadable(element)
-		}
-	case map[string]any:
-		maps.DeleteFunc(value, func(name string, field any) bool {
-			text, _ := field.(string)
-			isEncoded := strings.HasPrefix(text, "data:") || (name == "data" && value["type"] == "base64")
-			return isEncoded || strings.HasPrefix(name, "encrypted") || name == "signature" || name == "cache_control"
-		})
-		for _, field := range value {
-			dropUnreadable(field)
-		}
-	}
 }
 
 // Arguments are those of a past tool call. In JSON they are a string, or the object itself.

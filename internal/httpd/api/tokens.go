@@ -4,7 +4,7 @@ import "time"
 
 // Tokenize returns the tokens of a turn's prompt, as engine.Tokenizer does. It pads the response while the model loads.
 func (c *Conn) Tokenize(backend Backend, t Turn) (tokens []int32, _ error) {
-	req, err := t.request()
+	req, err := t.request(c.Context())
 	if err != nil {
 		return nil, err
 	}

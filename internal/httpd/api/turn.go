@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"maps"
@@ -149,10 +150,16 @@ func (t *Turn) RefusePrefill() error {
 }
 
 // request checks the turn, and fills in what a client may leave out.
-func (t Turn) request() (engine.Request, error) {
+func (t Turn) request(ctx context.Context) (engine.Request, error) {
 	req := t.Request
 	req.MaxTokens = max(req.MaxTokens, 0) // Clients of llama.cpp and Ollama send -1 or -2 for no limit.
+	pictures := 0
+	for _, m := range req.Messages {
+		pictures += len(m.Pictures)
+	}
 	switch {
+	case pictures > maxPictures:
+		return req, TooLarge("the limit is %d images", maxPictures)
 	case t.Model == "":
 		return req, engine.Refuse("the field model is required; GET /v1/models lists the models")
 	case len(req.Messages) == 0 && req.Prompt == "" && req.Texts == nil && req.Gap == nil:
@@ -164,7 +171,7 @@ func (t Turn) request() (engine.Request, error) {
 	}
 	var err error
 	req.Messages, err = plainRoles(req.Messages)
-	if err = cmp.Or(err, need(t.newest.Pictures)); err != nil {
+	if err = cmp.Or(err, need(ctx, t.newest.Pictures)); err != nil {
 		return req, err
 	}
 	sampling := &req.Sampling

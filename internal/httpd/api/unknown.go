@@ -10,10 +10,20 @@ import (
 // Clients gain fields faster than any list of them. So a field that Kestrel does not know is ignored if its value or its name shows
 // that it cannot change a reply. Any other could be a setting or some content, and is refused wherever it stands.
 
-// bookkeeping matches the names of fields that say how a server should route, bill, cache or log a request.
-var bookkeeping = regexp.MustCompile(`^(_|x_)|^(user|tags|headers|priority|timeout|timestamp|created_at|provider_specific_fields)$|` +
-	`(^|_)(cache|caching|metadata|billing|tier|geo|region|timeout|trace|tracing|telemetry|diagnostics|betas?|headers)(_|$)|` +
-	`(^|_)(request|session|user|profile|client|workspace|project|organization|turn)_id$`)
+// bookkeeping matches the whole names of the fields by which other servers route, bill, cache or log a request. A name that only has
+// one of their words may be a setting, as cache_type_k is.
+var bookkeeping = regexp.MustCompile(`^(_|x_)|^(user|tags|priority|timestamp|created_at|provider_specific_fields|diagnostics|` +
+	`((extra|default|forward)_)?headers|((client|litellm|request|provider|user)_)?metadata|((request|stream|force)_)?timeout(_ms)?|` +
+	`service_tier|inference_geo|((aws|vertex)_)?region(_name)?|trace|tracing|(experimental_)?telemetry|(anthropic_)?betas?|billing|` +
+	`cache|caching|(use|no|disable)_cache|n_cache_reuse|cache_(control|prompt|salt|key|ttl|point)|prompt_cache_(key|retention|options|breakpoint)|` +
+	`(\w+_)?(request|session|user|profile|client|workspace|project|organization|turn|trace)_id)$`)
+
+// container matches the names of the fields that only hold further fields, and so ask for nothing as an empty object. Any other
+// may be a schema, or turn a feature on by being there.
+var container = regexp.MustCompile(`(^|_)(kwargs|x?args|extra|extras|body|query|config|configs|settings|bias|provider|variables)$|^(extra|model|provider)_|^(options|params|parameters|arguments)$`)
+
+// demandsWhenEmpty lists other servers' settings for which an empty list or text is a choice, and not their default.
+var demandsWhenEmpty = []string{"samplers", "allowed_token_ids", "guided_choice", "guided_regex"}
 
 // offByDefault matches the names of the switches that ask for nothing when they are false: those that other servers are known to
 // have off, and those that are named for a departure from the usual. Any other may turn off something that Kestrel does.
@@ -21,9 +31,6 @@ var offByDefault = regexp.MustCompile(`^(disable|no|ignore|force|exclude|return|
 	`raw|strict|verbose|debug|details|partial|prefix|watermark|safe_prompt|enable_search|use_beam_search|early_stopping|drop_params|` +
 	`continue_final_message|include_stop_str_in_output|include_usage|post_sampling_probs|penalize_(newline|nl)|grammar_lazy|` +
 	`backend_sampling|logits_all|vocab_only|embedding_only|is_error|defer_loading)$`)
-
-// cachePrecision matches the names of other servers' settings for the precision of a context, which look like bookkeeping.
-var cachePrecision = regexp.MustCompile(`cache_(d?type|quant|bits|mode)`)
 
 // checkUnknown returns an error unless a field that its object lacks can be ignored. The object has the fields known.
 func checkUnknown(name, value string, known []string) error {
@@ -38,7 +45,7 @@ func checkUnknown(name, value string, known []string) error {
 	}
 	snake := snakeCase(name)
 	isOff := value == "false" && offByDefault.MatchString(snake)
-	if isOff || (bookkeeping.MatchString(snake) && !cachePrecision.MatchString(snake)) {
+	if isOff || bookkeeping.MatchString(snake) {
 		return nil
 	}
 	return fmt.Errorf("the field %.60s is not supported; leave it out of the request", name)
@@ -52,10 +59,18 @@ func asksForNothing(field, value string) bool {
 		"top_logprobs": "0", "mirostat": "0", "dry_multiplier": "0", "xtc_probability": "0", "dynatemp_range": "0",
 		"modalities": `["text"]`, "function_call": `"none"`, "verbosity": `"medium"`, "tool_choice": `"auto"`, "mode": `"standard"`,
 	}
-	if field == "web_search_options" { // Even an empty object turns the search on.
-		return value == "null"
+	switch value {
+	case "{}":
+		return container.MatchString(snakeCase(field))
+	case "[]", `""`:
+		return !slices.Contains(demandsWhenEmpty, field)
 	}
-	return value == off[field] || slices.Contains([]string{"null", "[]", "{}", `""`}, value)
+	return value == "null" || value == off[field]
+}
+
+// IsMisspelling reports whether a name is most likely meant as one of some others.
+func IsMisspelling(name string, of []string) bool {
+	return slices.ContainsFunc(of, func(other string) bool { return isNearMiss(plainName(name), plainName(other)) })
 }
 
 var wordStart = regexp.MustCompile(`([a-z])([A-Z])`)

@@ -73,7 +73,7 @@ func (c *Conn) Padding() func() {
 // chat computes a reply, and calls piece with each piece of it. It calls idle whenever KeepAliveInterval passes with nothing
 // written to the client.
 func (c *Conn) chat(backend Backend, t Turn, piece func(engine.Piece), idle func()) (Reply, error) {
-	req, err := t.request()
+	req, err := t.request(c.Context())
 	if err != nil {
 		return Reply{}, err
 	}

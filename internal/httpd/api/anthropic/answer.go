@@ -11,8 +11,11 @@ import (
 type answer struct {
 	conn      *api.Conn
 	id, model string
-	// expectsThinking means that the client has asked for reasoning, so the reply probably begins with some.
-	expectsThinking bool
+	// edits reports on what context_management has cleared.
+	edits []api.Object
+	// mayNotBeginWithText is asked before a block is opened ahead of the reply. An empty block of reasoning is harmless, but
+	// Anthropic's libraries parse each block of text by the request's schema.
+	mayNotBeginWithText func() bool
 
 	// blocks counts the content blocks that have been streamed. Only the last of them can still grow.
 	blocks int
@@ -33,7 +36,14 @@ func (a *answer) whole(reply api.Reply) api.Object {
 	}
 	message := a.message(content, reply)
 	message["stop_reason"], message["stop_sequence"] = stop(reply)
-	return message
+	return a.withEdits(message)
+}
+
+func (a *answer) withEdits(fields api.Object) api.Object {
+	if a.edits != nil {
+		fields["context_management"] = api.Object{"applied_edits": a.edits}
+	}
+	return fields
 }
 
 func (a *answer) message(content []api.Object, reply api.Reply) api.Object {
@@ -53,7 +63,7 @@ func (a *answer) Idle() {
 	a.send("ping", api.Object{})
 	switch {
 	case a.blocks > 0:
-	case a.expectsThinking:
+	case a.mayNotBeginWithText():
 		a.open(thinking(""))
 	default:
 		a.open(text(""))
@@ -112,7 +122,7 @@ func (a *answer) End(reply api.Reply) {
 	reason, sequence := stop(reply)
 	delta := api.Object{"stop_reason": reason, "stop_sequence": sequence}
 	// The model's version is sent again here, because after a long wait the message begins before the version is known.
-	a.send("message_delta", a.conn.WithVersion(api.Object{"delta": delta, "usage": usage(reply)}))
+	a.send("message_delta", a.withEdits(a.conn.WithVersion(api.Object{"delta": delta, "usage": usage(reply)})))
 	a.send("message_stop", api.Object{})
 }
 

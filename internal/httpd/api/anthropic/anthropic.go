@@ -2,9 +2,11 @@
 package anthropic
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
@@ -17,8 +19,8 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 		if err != nil {
 			return err
 		}
-		a := &answer{conn: c, id: api.NewID("msg_"), model: r.Model}
-		a.expectsThinking = t.Effort != engine.EffortNone && (t.Effort != "" || r.Thinking.Type == "adaptive")
+		a := &answer{conn: c, id: api.NewID("msg_"), model: r.Model, edits: r.applied}
+		a.mayNotBeginWithText = func() bool { return mayNotBeginWithText(c.Context(), backend, r, t) }
 		if r.Stream {
 			return c.Stream(backend, t, a)
 		}
@@ -44,6 +46,25 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 	})
 	mux.Handle("/v1/messages", unknown)
 	mux.Handle("/v1/messages/", unknown)
+}
+
+// lookUpTime limits how long a sign of life waits for the list of models.
+const lookUpTime = time.Second
+
+// mayNotBeginWithText reports whether a reply may begin with reasoning or a call.
+func mayNotBeginWithText(ctx context.Context, backend api.Backend, r request, t api.Turn) bool {
+	isOff := t.Effort == engine.EffortNone
+	if isAsked := t.Effort != "" || r.Thinking.Type == "adaptive"; len(t.Tools) > 0 || (isAsked && !isOff) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookUpTime)
+	defer cancel()
+	model, err := api.Find(ctx, backend, t.Model)
+	if t.Schema != nil {
+		// Some models reason even if they are told not to.
+		return err != nil || model.Facts.Reasons
+	}
+	return model.Facts.Reasons && !isOff
 }
 
 func read(c *api.Conn) (r request, t api.Turn, err error) {

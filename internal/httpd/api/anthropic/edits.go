@@ -50,28 +50,38 @@ func (a *amount) UnmarshalJSON(raw []byte) error {
 	return api.Unmarshal(raw, (*plain)(a))
 }
 
-func applyEdits(t *api.Turn, edits []edit) error {
+// applyEdits shortens a turn's conversation. It returns a report on each edit that has cleared something.
+func applyEdits(t *api.Turn, edits []edit) (applied []api.Object, _ error) {
 	if len(edits) > maxEdits {
-		return engine.Refuse("context_management may have at most %d edits", maxEdits)
+		return nil, engine.Refuse("context_management may have at most %d edits", maxEdits)
 	}
 	for _, e := range edits {
+		before := tokensOf(t.Messages, t.Tools)
+		var unit string
+		var cleared int
 		switch {
 		case strings.HasPrefix(e.Type, "clear_thinking_"):
-			e.clearThinking(t.Messages)
+			unit = "cleared_thinking_turns"
+			cleared = e.clearThinking(t.Messages)
 		case strings.HasPrefix(e.Type, "clear_tool_uses_"):
-			e.clearCalls(t)
-		case strings.HasPrefix(e.Type, "compact_") && tokensOf(t.Messages, t.Tools) <= e.Trigger.Value.Or(defaultCompactTokens):
+			unit = "cleared_tool_uses"
+			cleared = e.clearCalls(t)
+		case strings.HasPrefix(e.Type, "compact_") && before <= e.Trigger.Value.Or(defaultCompactTokens):
 		default:
-			return engine.Refuse("the edit %.40q in context_management is not supported; shorten the conversation in the client", e.Type)
+			return nil, engine.Refuse("the edit %.40q in context_management is not supported; shorten the conversation in the client", e.Type)
+		}
+		if cleared > 0 {
+			applied = append(applied, api.Object{"type": e.Type, unit: cleared, "cleared_input_tokens": max(before-tokensOf(t.Messages, t.Tools), 0)})
 		}
 	}
-	return nil
+	return applied, nil
 }
 
 // clearThinking drops the reasoning of all but the latest turns. A turn lasts from one of the user's messages to the next.
-func (e edit) clearThinking(messages []engine.Message) {
+// It returns how many turns have lost theirs.
+func (e edit) clearThinking(messages []engine.Message) int {
 	if e.Keep.Type == "all" {
-		return
+		return 0
 	}
 	turns := 0
 	isCounted := false
@@ -86,10 +96,12 @@ func (e edit) clearThinking(messages []engine.Message) {
 			messages[i].Reasoning = ""
 		}
 	}
+	return max(turns-max(e.Keep.Value.Or(defaultKeptThinking), 0), 0)
 }
 
-// clearCalls drops the results of all but the latest calls, once the conversation has reached the edit's trigger.
-func (e edit) clearCalls(t *api.Turn) {
+// clearCalls drops the results of all but the latest calls, once the conversation has reached the edit's trigger. It returns
+// how many it has dropped.
+func (e edit) clearCalls(t *api.Turn) (cleared int) {
 	edited := slices.Clone(t.Messages)
 	var calls []*engine.Call
 	for i := range edited {
@@ -104,7 +116,7 @@ func (e edit) clearCalls(t *api.Turn) {
 		size = len(calls)
 	}
 	if size <= e.Trigger.Value.Or(defaultClearTokens) {
-		return
+		return 0
 	}
 	isExcluded := make(map[string]bool)
 	for _, name := range e.Excluded {
@@ -116,22 +128,46 @@ func (e edit) clearCalls(t *api.Turn) {
 		text, _ := name.(string)
 		losesInput[text] = true
 	}
-	isCleared := make(map[string]bool)
+	isCleared := make(map[*engine.Call]bool)
 	kept := min(max(e.Keep.Value.Or(defaultKeptCalls), 0), len(calls))
 	for _, call := range calls[:len(calls)-kept] {
-		isCleared[call.ID] = !isExcluded[call.Name]
-		if isCleared[call.ID] && (e.Inputs == true || losesInput[call.Name]) {
+		isCleared[call] = !isExcluded[call.Name]
+		if isCleared[call] && (e.Inputs == true || losesInput[call.Name]) {
 			call.Arguments = "{}"
 		}
 	}
-	for i, m := range edited {
-		if m.Role == "tool" && isCleared[m.CallID] {
+	for i, call := range answeredCalls(edited) {
+		if isCleared[call] {
 			edited[i].Content = clearedResult
+			edited[i].Pictures = nil
+			cleared++
 		}
 	}
-	if !e.AtLeast.Value.Given || tokens-tokensOf(edited, t.Tools) >= e.AtLeast.Value.Value {
-		t.Messages = edited
+	if e.AtLeast.Value.Given && tokens-tokensOf(edited, t.Tools) < e.AtLeast.Value.Value {
+		return 0
 	}
+	t.Messages = edited
+	return cleared
+}
+
+// answeredCalls returns the call that each result answers, by the result's index. IDs may repeat, so that is the first open call
+// with its ID in the latest message that has one.
+func answeredCalls(messages []engine.Message) map[int]*engine.Call {
+	answered := make(map[int]*engine.Call)
+	open := make(map[string][]*engine.Call)
+	for i, m := range messages {
+		for _, call := range m.Calls {
+			delete(open, call.ID)
+		}
+		for n, call := range m.Calls {
+			open[call.ID] = append(open[call.ID], &m.Calls[n])
+		}
+		if calls := open[m.CallID]; m.Role == "tool" && len(calls) > 0 {
+			answered[i] = calls[0]
+			open[m.CallID] = calls[1:]
+		}
+	}
+	return answered
 }
 
 // tokensOf estimates the size of a prompt.

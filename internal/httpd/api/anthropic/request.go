@@ -34,6 +34,9 @@ type request struct {
 	// OutputFormat is the older place of Output.Format.
 	OutputFormat format                 `json:"output_format"`
 	Context      struct{ Edits []edit } `json:"context_management"`
+
+	// applied reports on those edits that have cleared something, once turn has been called.
+	applied []api.Object
 }
 
 type format struct {
@@ -62,7 +65,7 @@ func (t *tool) UnmarshalJSON(raw []byte) error {
 // toolSearch begins the types of the tools by which a model asks the server for more tools. Kestrel gives it all of them at once.
 const toolSearch = "tool_search_tool_"
 
-func (r request) turn() (t api.Turn, err error) {
+func (r *request) turn() (t api.Turn, err error) {
 	t = api.Turn{Model: r.Model, Request: engine.Request{Sampling: r.Sampling, Stop: r.Stop, OneCall: r.ToolChoice.OneCall}}
 	for _, format := range []format{r.OutputFormat, r.Output.Format} {
 		if format.Type != "" && (format.Type != "json_schema" || format.Schema == nil) {
@@ -88,12 +91,16 @@ func (r request) turn() (t api.Turn, err error) {
 		mode = "required"
 	}
 	limits := map[string]engine.Optional[int]{"max_tokens": r.MaxTokens}
-	err = cmp.Or(r.offer(&t), applyEdits(&t, r.Context.Edits), t.Limit(limits), t.RefusePrefill(), t.Choose(mode, r.ToolChoice.Name))
+	if err := r.offer(&t); err != nil {
+		return t, err
+	}
+	r.applied, err = applyEdits(&t, r.Context.Edits)
+	err = cmp.Or(err, t.Limit(limits), t.RefusePrefill(), t.Choose(mode, r.ToolChoice.Name))
 	return t, err
 }
 
 // offer gives the model the request's tools, as the conversation has added to them and removed from them.
-func (r request) offer(t *api.Turn) error {
+func (r *request) offer(t *api.Turn) error {
 	tools := r.Tools
 	isRemoved := make(map[string]bool)
 	for _, m := range r.Messages {

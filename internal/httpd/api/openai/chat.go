@@ -65,13 +65,6 @@ func (m message) reasoning() string {
 	return cmp.Or(m.ReasoningContent, m.Reasoning, joined(m.Details), joined(m.Blocks))
 }
 
-// template is the field chat_template_kwargs, with which clients of llama-server and vLLM turn reasoning on and off.
-type template struct {
-	EnableThinking api.Thinking `json:"enable_thinking"`
-	Thinking       api.Thinking `json:"thinking"`
-	Effort         api.Effort   `json:"reasoning_effort"`
-}
-
 // effort returns the level of reasoning, from all the fields in which clients of different servers give it.
 func (r chatRequest) effort() (level engine.Effort, err error) {
 	level = engine.Effort(cmp.Or(r.Effort, r.Template.Effort))
@@ -85,6 +78,7 @@ func (r chatRequest) effort() (level engine.Effort, err error) {
 
 func (r chatRequest) turn() (t api.Turn, err error) {
 	t = r.settings.turn()
+	t.Variables = r.Template.others
 	if t.Effort, err = r.effort(); err != nil {
 		return t, err
 	}
@@ -108,6 +102,9 @@ func (r chatRequest) turn() (t api.Turn, err error) {
 func (s *server) chat(c *api.Conn) error {
 	var r chatRequest
 	if err := c.Read(&r, harmless()...); err != nil {
+		return err
+	}
+	if err := r.checkSize(); err != nil {
 		return err
 	}
 	t, err := r.turn()

@@ -18,7 +18,7 @@ func (s *server) infill(c *api.Conn) error {
 		// Prompt is the start of the cursor's line, which follows Prefix.
 		Prompt    string               `json:"prompt"`
 		Suffix    string               `json:"input_suffix"`
-		Others    []engine.File        `json:"input_extra"`
+		Others    []gathered           `json:"input_extra"`
 		Predict   engine.Optional[int] `json:"n_predict"`
 		Indent    int                  `json:"n_indent"`
 		MaxTimeMs int32                `json:"t_max_predict_ms"`
@@ -35,7 +35,10 @@ func (s *server) infill(c *api.Conn) error {
 	}
 	t := r.turn()
 	t.Prompt = r.Prefix + r.Prompt
-	t.Gap = &engine.Gap{Suffix: r.Suffix, Others: r.Others, MinIndent: r.Indent, MaxTime: time.Duration(r.MaxTimeMs) * time.Millisecond}
+	t.Gap = &engine.Gap{Suffix: r.Suffix, MinIndent: r.Indent, MaxTime: time.Duration(r.MaxTimeMs) * time.Millisecond}
+	for _, other := range r.Others {
+		t.Gap.Others = append(t.Gap.Others, other.File)
+	}
 	var err error
 	t.Model, err = s.modelOrOnly(c, r.Model)
 	if err := cmp.Or(err, keepSamplers(&t.Sampling, r.Samplers), t.Limit(map[string]engine.Optional[int]{"max_tokens": r.MaxTokens, "n_predict": r.Predict})); err != nil {
@@ -46,6 +49,12 @@ func (s *server) infill(c *api.Conn) error {
 		return c.Stream(s.backend, t, answer)
 	}
 	return c.Answer(s.backend, t, answer.whole)
+}
+
+// A gathered is a part of another file, which an editor sends with the time at which it took it.
+type gathered struct {
+	engine.File
+	_ api.Harmless `fields:"time"`
 }
 
 // samplerOrder has llama-server's names for its samplers, in the order in which the engine applies those that it has.

@@ -83,7 +83,12 @@ func (v verbosity) instruct(t *api.Turn) error {
 // instruct adds an instruction after the opening system messages, unless it is empty.
 func instruct(t *api.Turn, instruction string) {
 	at := slices.IndexFunc(t.Messages, func(m engine.Message) bool { return m.Role != "system" && m.Role != "developer" })
-	if instruction != "" && at >= 0 {
+	if at < 0 {
+		at = len(t.Messages)
+	}
+	if instruction != "" && len(t.Messages) > 0 {
+		hasOwn := slices.ContainsFunc(t.Messages[:at], func(m engine.Message) bool { return m.Content != "" })
+		t.SystemIsAdded = t.SystemIsAdded || !hasOwn
 		t.Messages = slices.Insert(t.Messages, at, engine.Message{Role: "system", Content: instruction})
 	}
 }

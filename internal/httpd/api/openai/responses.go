@@ -38,6 +38,9 @@ func (s *server) respond(c *api.Conn) error {
 		return err
 	}
 	r.load(items)
+	if err := r.checkSize(); err != nil {
+		return err
+	}
 	t, err := r.turn(items)
 	if err != nil {
 		return err

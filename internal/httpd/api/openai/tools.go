@@ -34,10 +34,25 @@ func (b *toolbox) load(items []item) {
 	}
 }
 
+// checkSize refuses tools that would be too large once each has the name and the description of its namespace.
+func (b toolbox) checkSize() error {
+	var bytes int64
+	for _, outer := range slices.Concat(b.Tools, b.ToolChoice.Tools, b.ToolChoice.Allowed.Tools) {
+		bytes += int64(len(outer.Tools)) * int64(len(outer.Name)+len(outer.Description))
+	}
+	if bytes > api.MaxRequestBytes {
+		return api.TooLarge("each tool repeats the name and the description of its namespace, and the limit for those is %d bytes", api.MaxRequestBytes)
+	}
+	return nil
+}
+
 func (b toolbox) offer(t *api.Turn) error {
 	var functions []engine.Tool
+	searchesWeb := false
+	byName := make(map[string]member)
 	for _, m := range members(b.Tools) {
 		f, err := m.asFunction()
+		namesake, isKnown := byName[f.Name]
 		switch {
 		case m.Type == toolSearch && m.Execution != "client":
 			// The model is given every tool at once, so the server has none to search for.
@@ -45,13 +60,19 @@ func (b toolbox) offer(t *api.Turn) error {
 			if m.Live.Or(true) {
 				return engine.Refuse(`the tool web_search is not supported, since Kestrel cannot reach the web; in Codex, set web_search = "disabled"`)
 			}
-			// The search is only of the server's own store of pages, which is empty. The model is told its result in advance.
-			instruct(t, "A search of the web would find nothing here. If you are asked for one, say so.")
+			searchesWeb = true
 		case err != nil:
 			return err
+		case isKnown && namesake.Namespace != m.Namespace:
+			return engine.Refuse("two tools would both be named %.60q once their namespaces are added; rename one", f.Name)
 		default:
+			byName[f.Name] = m
 			functions = append(functions, f)
 		}
+	}
+	if searchesWeb {
+		// The search is only of the server's own store of pages, which is empty. The model is told its result in advance.
+		instruct(t, "A search of the web would find nothing here. If you are asked for one, say so.")
 	}
 	t.Offer(functions)
 	t.OneCall = !b.Parallel.Or(true)
@@ -87,6 +108,15 @@ type definition struct {
 }
 
 type textGrammar struct{ Syntax, Definition string }
+
+// schema returns the JSON schema of a text in the grammar. Only a regular expression can be put in one.
+func (g textGrammar) schema() string {
+	if g.Syntax != "regex" || g.Definition == "" {
+		return `{"type": "string"}`
+	}
+	pattern, _ := json.Marshal("^(?:" + g.Definition + ")$") // A string can always be encoded.
+	return `{"type": "string", "pattern": ` + string(pattern) + "}"
+}
 
 // A member is a tool with its definition at the top level, and the name and the description of any namespace that it is in.
 type member struct {
@@ -155,12 +185,13 @@ func (m member) asFunction() (engine.Tool, error) {
 	if m.OutputSchema != nil {
 		f.Description += "\nIts result is JSON with this schema: " + string(m.OutputSchema)
 	}
+	grammar := cmp.Or(m.Format.Grammar, m.Format.textGrammar)
 	if m.Type == toolCustom {
-		f.Parameters = json.RawMessage(`{"type": "object", "properties": {"input": {"type": "string"}}, "required": ["input"], "additionalProperties": false}`)
+		f.Parameters = json.RawMessage(`{"type": "object", "properties": {"input": ` + grammar.schema() + `}, "required": ["input"], "additionalProperties": false}`)
 		f.Strict = true
 		f.Description += "\nGive the tool's whole text as the parameter input."
 	}
-	if grammar := cmp.Or(m.Format.Grammar, m.Format.textGrammar); grammar.Definition != "" {
+	if grammar.Definition != "" {
 		f.Description += fmt.Sprintf(" It must match this %s grammar:\n%s", grammar.Syntax, grammar.Definition)
 	}
 	return f, m.misplaced
