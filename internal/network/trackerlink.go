@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -49,8 +50,8 @@ type TrackerUser interface {
 type TrackerLink struct {
 	host  *Host
 	hurry chan struct{}
-	// reprobe makes a dial that is under way repeat its probe.
-	reprobe chan struct{}
+	// latestTicket is the last ticket that was set, for Hurry, whose caller may hold any lock.
+	latestTicket atomic.Pointer[transport.SessionTicket]
 	// relisted is signalled when the tracker's current addresses change.
 	relisted chan struct{}
 	// policy decides when to dial the tracker again. Only Run uses it.
@@ -85,7 +86,6 @@ type TrackerLink struct {
 func (h *Host) LinkTo(tracker wire.Peer) *TrackerLink {
 	l := &TrackerLink{host: h, tracker: tracker, policy: newRedialPolicy()}
 	l.hurry = make(chan struct{}, 1)
-	l.reprobe = make(chan struct{}, 1)
 	l.relisted = make(chan struct{}, 1)
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -121,14 +121,15 @@ func addrsBeyond(addrs, others []string) []string {
 	return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return slices.Contains(others, addr) })
 }
 
-// Hurry makes the link dial the tracker now, if it is waiting to try again. If it is waiting for the answer to a probe, it repeats
-// that, since the tracker may have come back meanwhile.
+// Hurry makes the link dial the tracker now, if it is waiting to try again. It also repeats a datagram that the tracker has left
+// unanswered, since the tracker may have come back meanwhile. It does not block.
 func (l *TrackerLink) Hurry() {
-	for _, wake := range []chan struct{}{l.hurry, l.reprobe} {
-		select {
-		case wake <- struct{}{}:
-		default:
-		}
+	if ticket := l.latestTicket.Load(); ticket != nil {
+		l.host.sockets.Repeat(ticket)
+	}
+	select {
+	case l.hurry <- struct{}{}:
+	default:
 	}
 }
 
@@ -196,6 +197,7 @@ func (l *TrackerLink) setTicket(t *transport.SessionTicket, via []string) {
 	l.host.mu.Lock()
 	defer l.host.mu.Unlock()
 	l.ticket = t
+	l.latestTicket.Store(t)
 	l.ticketVia = via
 }
 
@@ -301,24 +303,11 @@ func (l *TrackerLink) resume(ctx context.Context, id wire.PeerID, ticket *transp
 	if err := l.host.edge.Connect(ctx, Attempt{Remote: id, RoundTrips: 1}); err != nil {
 		return nil, err
 	}
-	go l.repeatProbes(ctx, ticket)
 	p, err := l.host.sockets.DialSession(ctx, ticket)
 	if errors.Is(err, datagram.ErrTicketExpired) {
 		l.setTicket(nil, nil)
 	}
 	return p, err
-}
-
-// repeatProbes sends a ticket's probe again at each Hurry, until ctx ends.
-func (l *TrackerLink) repeatProbes(ctx context.Context, ticket *transport.SessionTicket) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-l.reprobe:
-			l.host.sockets.RepeatProbe(ticket)
-		}
-	}
 }
 
 // runSession runs a session on p until it ends. If it was ended in order to switch

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
@@ -76,7 +75,6 @@ func (s *Seed) followFolder() {
 	read, noteRead := context.WithTimeout(s.ctx, patience)
 	s.tasks.Go(func() {
 		defer noteRead()
-		s.followProvenance()
 		s.operator.Follow(s.ctx, s.log, func(snapshot publish.Snapshot) error {
 			defer noteRead()
 			return s.serve(snapshot)
@@ -85,16 +83,6 @@ func (s *Seed) followFolder() {
 	s.run("tracker client", func(ctx context.Context) error {
 		<-read.Done()
 		return s.trackerClient.Run(ctx)
-	})
-}
-
-// followProvenance lets the trackers know whether the seed's folder is a copy that has signed nothing yet, from now on.
-func (s *Seed) followProvenance() {
-	s.trackerClient.Secondhand.Store(s.operator.MayBeOld())
-	s.tasks.Go(func() {
-		for range ctxtime.Tick(s.ctx, wire.Heartbeat) {
-			s.trackerClient.Secondhand.Store(s.operator.MayBeOld())
-		}
 	})
 }
 

@@ -3,6 +3,8 @@ package tracker
 import (
 	"testing"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func TestWhereDonorsAreEnrolledOnlyMostOfThemBearASeedOut(t *testing.T) {
@@ -20,7 +22,7 @@ func TestWhereDonorsAreEnrolledOnlyMostOfThemBearASeedOut(t *testing.T) {
 	} {
 		began := time.Now()
 		tracker := certainty{doubtsSeedsUntil: began.Add(maxCatchUpTime)}
-		w := witnesses{caughtUp: true, seed: true, donors: 10, counted: c.counted, enrolled: 5, takenOver: c.takenOver}
+		w := witnesses{caughtUp: true, seeds: make([]wire.PeerID, 1), donors: 10, counted: c.counted, enrolled: 5, takenOver: c.takenOver}
 		if got := tracker.sure(began.Add(c.after), w); got != c.want {
 			t.Errorf("%s: sure is %v", name, got)
 		}

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -16,8 +17,12 @@ type certainty struct {
 	doubtsSeedsUntil time.Time
 	// wokeAt is when the tracker last noticed that it had stood still for long.
 	wokeAt time.Time
-	// donorsWithSeed is how many donors were in touch when a seed whose word counts last spoke, since the tracker started or woke.
-	donorsWithSeed int
+	// metSeeds lists the seeds that have been in touch since the tracker started, and are still listed.
+	metSeeds []wire.PeerID
+	// donorsWithSeeds is how many donors were in touch when the seeds' word last counted, since the tracker started or woke.
+	donorsWithSeeds int
+	// recent has the number of donors at each tick of the last wire.Silence, oldest first.
+	recent []count
 	// hadMostEnrolled means that most of the enrolled donors have been in touch at once, or that none was enrolled.
 	hadMostEnrolled bool
 	claims          claims
@@ -32,10 +37,8 @@ type certainty struct {
 type witnesses struct {
 	// caughtUp means that the donors have had their time to reconnect.
 	caughtUp bool
-	// seed means that the seed in whose folder the operator signs is in touch, and has no newer catalogue.
-	seed bool
-	// seedHeardAt is when a seed last spoke.
-	seedHeardAt time.Time
+	// seeds lists the seeds that are in touch and have no newer catalogue, and listedSeeds those of the catalogue.
+	seeds, listedSeeds []wire.PeerID
 	// donors counts the donors that are in touch, counted those whose copies count, and networks the networks that those are in.
 	donors, counted, networks int
 	// enrolled is how many donors the catalogue enrols.
@@ -60,7 +63,24 @@ func (w witnesses) lackMostEnrolled() bool { return w.enrolled > 0 && 2*w.counte
 // noteWaking records that the tracker has stood still. Its sessions may have died meanwhile, which takes wire.Silence to show.
 func (c *certainty) noteWaking(now time.Time) {
 	c.wokeAt = now
-	c.donorsWithSeed = 0
+	c.donorsWithSeeds = 0
+}
+
+// hasEverySeed reports whether there is a seed, and every one that the tracker has met is in touch. Each has a copy of the operator's
+// folder, and nothing says in which of them the operator signs.
+func (c *certainty) hasEverySeed(w witnesses) bool {
+	c.metSeeds = slices.DeleteFunc(slices.Clone(w.listedSeeds), func(id wire.PeerID) bool {
+		return !slices.Contains(c.metSeeds, id) && !slices.Contains(w.seeds, id)
+	})
+	return len(w.seeds) > 0 && len(w.seeds) >= len(c.metSeeds)
+}
+
+// mostDonorsLately returns the most donors that were in touch within wire.Silence. A donor's silence shows sooner than that of
+// a seed which has gone with it.
+func (c *certainty) mostDonorsLately(now time.Time, donors int) int {
+	c.recent = slices.DeleteFunc(c.recent, func(past count) bool { return now.Sub(past.at) > wire.Silence })
+	c.recent = append(c.recent, count{now, donors})
+	return slices.MaxFunc(c.recent, func(a, b count) int { return a.presence - b.presence }).presence
 }
 
 // sure reports whether the catalogue is confirmed. It must be called at every tick.
@@ -75,13 +95,13 @@ func (c *certainty) sure(now time.Time, w witnesses) bool {
 	}
 	// A successor began from what a few members told it, so no wait makes its word good.
 	doubtsSeed := now.Before(c.doubtsSeedsUntil) || (w.takenOver && !c.hadMostEnrolled)
-	bySeed := w.seed && !doubtsSeed
-	// A donor's silence shows sooner than a seed's, so the donors are counted only when the seed has just spoken.
-	if bySeed && now.Sub(w.seedHeardAt) <= time.Second {
-		c.donorsWithSeed = w.donors
+	bySeed := c.hasEverySeed(w) && !doubtsSeed
+	if mostDonors := c.mostDonorsLately(now, w.donors); bySeed {
+		c.donorsWithSeeds = mostDonors
 	}
-	// Donors that have gone with the seed may be beyond a cut, where they take its changes.
-	hearsEveryChange := w.onlyTracker && c.donorsWithSeed > 0 && w.donors >= c.donorsWithSeed
+	// Donors that have gone with a seed may be beyond a cut, where they take its changes.
+	lostNoDonor := c.donorsWithSeeds > 0 && w.donors >= c.donorsWithSeeds
+	hearsEveryChange := lostNoDonor && (w.onlyTracker || len(w.seeds) > 0)
 	if hearsEveryChange || w.standForSwarm() {
 		c.hadDonorsAt = now
 	}
@@ -91,15 +111,14 @@ func (c *certainty) sure(now time.Time, w witnesses) bool {
 
 // confirmCatalog tells the peers when the tracker becomes sure that its catalogue is the newest, or stops being sure.
 func (t *Tracker) confirmCatalog(now time.Time) {
-	trackers := t.cfg.Metadata.Catalog().Trackers
+	c := t.cfg.Metadata.Catalog()
 	w := witnesses{
-		caughtUp: t.state.Ready, networks: t.index.Counted().Networks(), enrolled: t.enrolled,
-		onlyTracker: len(trackers) == 1 && trackers[0].ID == t.id, seed: t.hasSigningSeed(),
-		takenOver: t.cfg.Metadata.Catalog().Appointment != nil,
+		caughtUp: t.state.Ready, networks: t.index.Counted().Networks(), enrolled: t.enrolled, listedSeeds: c.Seeds,
+		onlyTracker: len(c.Trackers) == 1 && c.Trackers[0].ID == t.id, takenOver: c.Appointment != nil,
 	}
 	for seed := range t.index.Seeds() {
-		if heard := t.sessions[seed.ID].heard; heard.After(w.seedHeardAt) {
-			w.seedHeardAt = heard
+		if t.sessions[seed.ID].version <= t.state.CatalogVersion {
+			w.seeds = append(w.seeds, seed.ID)
 		}
 	}
 	for _, p := range t.index.Donors() {
@@ -115,23 +134,6 @@ func (t *Tracker) confirmCatalog(now time.Time) {
 	outdated := t.certainty.claims.stand(now, t.state.CatalogVersion)
 	t.setConfirmed(t.certainty.sure(now, w) && unrivalled && !outdated)
 	t.tellOfConfirmation()
-}
-
-// hasSigningSeed reports whether the seed in whose folder the operator signs is in touch, and has no newer catalogue.
-// A seed in a copied folder may be that one, after a move, or a spare. So it counts only together with every other seed.
-func (t *Tracker) hasSigningSeed() bool {
-	agreeing := 0
-	for seed := range t.index.Seeds() {
-		s := t.sessions[seed.ID]
-		if s.version > t.state.CatalogVersion {
-			continue
-		}
-		if !s.secondhand {
-			return true
-		}
-		agreeing++
-	}
-	return agreeing > 0 && agreeing >= len(t.cfg.Metadata.Catalog().Seeds)
 }
 
 // tellOfConfirmation feeds Confirmations. It must be called whenever the state's version changes, or becomes confirmed.

@@ -151,30 +151,30 @@ func withSeeds(t *testing.T, seeds int) *metadata.Store {
 	return meta
 }
 
-func TestASeedInACopiedFolderConfirmsOnlyTogetherWithTheOthers(t *testing.T) {
+func TestOneOfTwoSeedsConfirmsOnlyIfNoDonorHasGoneWithTheOther(t *testing.T) {
 	for name, c := range map[string]struct {
-		listed     int
-		secondhand []bool
-		want       bool
+		donors, staying int
+		want            bool
 	}{
-		"a spare alone":              {2, []bool{true}, false},
-		"the operator's seed alone":  {2, []bool{false}, true},
-		"a moved server and a spare": {2, []bool{true, true}, true},
-		"a moved server's only seed": {1, []bool{true}, true},
+		"a spare site is cut off":             {3, 0, false},
+		"it is cut off with a donor":          {3, 1, false},
+		"a seed stops":                        {3, 3, true},
+		"a seed stops in a swarm of no donor": {0, 0, false},
 	} {
-		meta := withSeeds(t, c.listed)
+		meta := withSeeds(t, 2)
 		synctest.Test(t, func(t *testing.T) {
 			tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
 			tr.Step()
-			var alive []io.Writer
-			for n, secondhand := range c.secondhand {
-				h := hello(1+n, wire.Seed)
-				h.Secondhand = secondhand
-				alive = append(alive, join(t, tr, 1+n, h))
+			alive := []io.Writer{join(t, tr, 1, hello(1, wire.Seed))}
+			for n := range c.donors {
+				alive = append(alive, join(t, tr, 3+n, vouched(3+n)))
 			}
 			runFor(tr, time.Second, alive)
-			if got := confirmsTo(t, tr, 100); got != c.want {
-				t.Errorf("%s: confirmed is %v", name, got)
+			beforeMeeting := confirmsTo(t, tr, 100)
+			runFor(tr, time.Minute, append(alive, join(t, tr, 2, hello(2, wire.Seed))))
+			runFor(tr, time.Minute, alive[:1+c.staying])
+			if got := confirmsTo(t, tr, 101); !beforeMeeting || got != c.want {
+				t.Errorf("%s: confirmed is %v at first, and %v in the end", name, beforeMeeting, got)
 			}
 		})
 	}

@@ -90,12 +90,16 @@ func (c *Client) probe(ctx context.Context, t *Ticket, addr netip.AddrPort) (coo
 	}
 }
 
-// RepeatProbe sends the probe again for which a Dial with this ticket is waiting, if any.
-func (c *Client) RepeatProbe(t *Ticket) {
+// Repeat sends again, without waiting for its back-off, what the tracker has left unanswered: a ticket's probe, or its session's request.
+func (c *Client) Repeat(t *Ticket) {
 	c.mu.Lock()
 	h := c.holders[ticketID(t.Sealed[:])]
 	c.mu.Unlock()
-	if h != nil && h.sendProbe != nil {
+	switch {
+	case h == nil:
+	case h.conn != nil:
+		h.conn.repeat()
+	default:
 		_ = h.sendProbe() // A packet that cannot be sent is a lost one.
 	}
 }

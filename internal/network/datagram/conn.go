@@ -322,6 +322,16 @@ func (c *Conn) timeOut() {
 	c.transmit(flagTimeout|flagAckNow, true, now)
 }
 
+// repeat retransmits now, if the timer has expired since the other end was last heard from. The timer runs on as it was.
+func (c *Conn) repeat() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err == nil && c.timeouts > 0 {
+		c.out.rewind()
+		c.transmit(flagTimeout|flagAckNow, true, time.Now())
+	}
+}
+
 // Read implements [net.Conn].
 func (c *Conn) Read(b []byte) (int, error) {
 	c.mu.Lock()

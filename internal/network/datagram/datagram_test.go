@@ -286,13 +286,31 @@ func TestARepeatedProbeFindsATrackerThatHasJustComeBack(t *testing.T) {
 		w.setLoss(1)
 		time.AfterFunc(time.Second/2, func() {
 			w.setLoss(0)
-			w.client.RepeatProbe(w.ticket)
+			w.client.Repeat(w.ticket)
 		})
 		again, err := w.dial()
 		if err != nil {
 			t.Fatal(err)
 		}
 		again.Close()
+	})
+}
+
+func TestARepeatedRequestFindsATrackerThatHasJustComeBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		peer, _ := w.connect()
+		w.setLoss(1)
+		peer.Write([]byte("a heartbeat"))
+		time.Sleep(50 * time.Second)
+		w.startTracker()
+		w.setLoss(0)
+		w.takeSent(trackerAddr)
+		if w.client.Repeat(w.ticket); len(w.takeSent(trackerAddr)) != 1 {
+			t.Error("the request was not repeated at once")
+		}
+		if _, err := peer.Read(make([]byte, 1)); !errors.Is(err, errForgotten) {
+			t.Errorf("the old session ended with %v", err)
+		}
 	})
 }
 

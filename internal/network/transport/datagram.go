@@ -64,8 +64,8 @@ func (s *Sockets) DialSession(ctx context.Context, t *SessionTicket) (*Stream, e
 	return s.adopt(datagramStream(c, t.tracker, func() {}))
 }
 
-// RepeatProbe asks the tracker again, if DialSession is waiting for its answer.
-func (s *Sockets) RepeatProbe(t *SessionTicket) { s.datagramClient.RepeatProbe(&t.ticket) }
+// Repeat sends again what the tracker has left unanswered, in a ticket's session or in DialSession.
+func (s *Sockets) Repeat(t *SessionTicket) { s.datagramClient.Repeat(&t.ticket) }
 
 // acceptSessions hands each session that a peer begins to serve, in a goroutine of its own.
 func (s *Sockets) acceptSessions(serve func(*Stream)) {

@@ -67,8 +67,6 @@ type Config struct {
 type Client struct {
 	// Pauses holds the pauses between queries that trackers and stand-ins have asked for.
 	Pauses Pauses
-	// Secondhand is set by a seed, for wire.Hello. The trackers hear of a change with the next heartbeat.
-	Secondhand atomic.Bool
 
 	host      *network.Host
 	metadata  *metadata.Store

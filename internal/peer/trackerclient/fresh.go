@@ -102,10 +102,15 @@ func (c *Client) trackerIsBack(ctx context.Context) bool {
 		return false
 	}
 	began := time.Now()
+	c.mu.Lock()
+	before := slices.Collect(c.trackers.sessions)
+	c.mu.Unlock()
 	c.redialNow()
 	for ctxtime.Sleep(ctx, pollEvery) {
 		c.mu.Lock()
-		answered := slices.ContainsFunc(c.trackers.links, func(l *link) bool { return l.session != nil && l.session.heardAt.After(began) })
+		// A tracker that has restarted answers by ending the old session.
+		now := slices.Collect(c.trackers.sessions)
+		answered := !slices.Equal(before, now) || slices.ContainsFunc(now, func(s *session) bool { return s.heardAt.After(began) })
 		pending := slices.ContainsFunc(c.trackers.links, func(l *link) bool { return l.failedDial.Before(began) })
 		c.mu.Unlock()
 		if answered || !pending || time.Since(began) >= probePatience {
@@ -208,12 +213,14 @@ func (c *Client) redialNow() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, l := range c.trackers.links {
-		if l.session == nil {
+		s := l.session
+		if s == nil || s.heldBack {
 			l.network.Hurry()
-			continue
 		}
-		l.session.pingNow = true
-		l.session.sendWithin(0)
+		if s != nil {
+			s.pingNow = true
+			s.sendWithin(0)
+		}
 	}
 }
 
