@@ -111,10 +111,10 @@ func TestConversationsAreFoundExportedAndImportedThoughTheStorageIsFull(t *testi
 	page.give("#import-file", fmt.Sprintf("new File([%q], 'bad.json')", strings.Replace(exported, `"prompt": "unsaved"`, `"prompt": 7`, 1)))
 	page.await("#imported", "textContent", "Nothing was imported")
 	page.want(titles, "")
-	for range 2 {
+	for _, outcome := range []string{"Imported 2 conversations", "here already"} {
 		page.text(`document.querySelector("#imported").textContent = ""`)
 		page.give("#import-file", fmt.Sprintf("new File([%q], 'chats.json')", exported))
-		page.await("#imported", "textContent", "Imported 2 conversations")
+		page.await("#imported", "textContent", outcome)
 		page.want(titles+".sort()", "saved,unsaved")
 	}
 	page.do(chromedp.SendKeys("#search", "falcon"))

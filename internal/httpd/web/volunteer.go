@@ -25,6 +25,7 @@ func Volunteer(nodes func() []node.Member, traffic func() limits.Status) http.Ha
 	mux := newSite("volunteer.html", v.state, v.grid)
 	mux.Handle("GET /ui/forecast", jsonHandler(v.forecast))
 	mux.Handle("GET /ui/donated", jsonHandler(v.donated))
+	mux.Handle("GET /ui/versions", jsonHandler(func(r *http.Request) (any, error) { return heldVersions(nodes(), r.FormValue("model"), nil), nil }))
 	return selfContained(mux)
 }
 
@@ -167,6 +168,47 @@ type volunteerGrid struct {
 	// FirstReplyBytes is how much a first chat needs by the end of its reply. The page shows it when no chatter is running
 	// to make a full forecast.
 	FirstReplyBytes int64 `json:"first_reply_bytes"`
+	// OtherVersions lists what the owner's chats have of the model's other versions, which Remove deletes too.
+	OtherVersions []heldVersion `json:"other_versions"`
+}
+
+// A heldVersion is what the owner's chats have of one version of a model.
+type heldVersion struct {
+	Version string `json:"version"`
+	Bytes   int64  `json:"bytes"`
+}
+
+// heldVersions lists the versions of a model of which the owner's chats have a slice. It leaves out except, which may be nil, and
+// its slices.
+func heldVersions(nodes []node.Member, name string, except *manifest.Manifest) []heldVersion {
+	held := []heldVersion{}
+	skipped := make(map[manifest.Hash]bool)
+	var versions []*manifest.Manifest
+	for _, n := range nodes {
+		for _, m := range volunteerOf(n).Metadata().All() {
+			isThis := func(other *manifest.Manifest) bool { return other != nil && other.Hash() == m.Hash() }
+			if m.Name() == name && !isThis(except) && !slices.ContainsFunc(versions, isThis) {
+				versions = append(versions, m)
+			}
+		}
+	}
+	for i := 0; except != nil && versions != nil && i < except.Len(); i++ {
+		skipped[except.Slice(i).Hash] = true
+	}
+	for _, m := range versions {
+		version := heldVersion{Version: inventory.VersionOf(m.Hash())}
+		for i := range m.Len() {
+			slice := m.Slice(i)
+			isFetched := func(n node.Member) bool { return whereIs(n, slice, len(nodes) == 1) == fetched }
+			if !skipped[slice.Hash] && slices.ContainsFunc(nodes, isFetched) {
+				version.Bytes += int64(slice.Bytes)
+			}
+		}
+		if version.Bytes > 0 {
+			held = append(held, version)
+		}
+	}
+	return held
 }
 
 func (v volunteer) grid(r *http.Request) (any, error) {
@@ -175,7 +217,7 @@ func (v volunteer) grid(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot show the model's slices: %w", err)
 	}
-	g := volunteerGrid{grid: newGrid(m, make([]byte, m.Len()))}
+	g := volunteerGrid{grid: newGrid(m, make([]byte, m.Len())), OtherVersions: heldVersions(nodes, m.Name(), m)}
 	_, g.FirstReplyBytes = estimate.FirstChat(m.Layout)
 	for _, n := range nodes {
 		if n, ok := n.(*node.Chatter); ok {

@@ -1,9 +1,21 @@
-// This module has the rules for branches. To edit a message, or to ask again for a reply that is not the last, begins a new
-// conversation that has the turns before it. Nothing is overwritten, so no tab can undo what another has saved. Conversations that
-// descend from the same one are a family, which the list shows as one entry.
+// This module has the rules for branches. Conversations that descend from the same one are a family, which the list shows as one
+// entry. A family is a tree of turns, and each of its conversations is one path from the root. Edit, Retry and Import add paths, and
+// overwrite no reply.
 
 /** @typedef {{ name: string, text: string, picture?: string }} Attachment has no text if it has a picture, which is a data: URL. */
-/** @typedef {{ id: string, prompt: string, content: string, reasoning: string, files?: Attachment[] }} Turn */
+/**
+ * @typedef {object} Turn is described in conversations.js.
+ * @property {string} id
+ * @property {number} [attempt]
+ * @property {string} prompt
+ * @property {string} content
+ * @property {string} reasoning
+ * @property {Attachment[]} [files]
+ * @property {boolean} [cutShort]
+ * @property {string} [error]
+ * @property {string} [replyId]
+ * @property {Turn} [earlier]
+ */
 /**
  * @typedef {object} Conversation
  * @property {string} id
@@ -19,17 +31,99 @@
 export const familyOf = ({ id, family }) => family ?? id;
 
 /**
+ * isLeftOut returns whether later requests leave a turn out, because its reply failed or never began.
+ * @param {Turn} turn
+ */
+export const isLeftOut = ({ content, reasoning, error }) => Boolean(error) || !(content || reasoning);
+
+/**
+ * kept returns the reply that stands for a turn: the one from before a Retry, unless that has brought a whole one, or the
+ * earlier one had failed and the Retry has brought some words.
+ * @param {Turn} turn
+ */
+export const kept = (turn) => (turn.earlier?.error && !isLeftOut(turn) ? turn : (turn.earlier ?? turn));
+
+/**
+ * settled returns a turn with only the reply that stands for it, for another conversation.
+ * @param {Turn} turn
+ * @returns {Turn}
+ */
+export const settled = (turn) => ({ ...kept(turn), id: turn.id, files: turn.files, replyId: undefined, earlier: undefined });
+
+/** @param {Turn} turn */
+const attemptOf = (turn) => kept(turn).attempt ?? 0;
+
+/**
+ * nodeOf names a turn and its reply. That is in only one place of a family, so it stands for all the turns before it too.
+ * @param {Turn | undefined} turn
+ */
+export const nodeOf = (turn) => turn && `${turn.id} ${attemptOf(turn)}`;
+
+/**
+ * @param {Conversation[]} family
+ * @param {Turn} turn
+ */
+const attemptsAt = (family, { id }) => family.flatMap(({ turns }) => turns.filter((turn) => turn.id === id));
+
+/**
+ * nextAttempt returns a number that no reply to a turn has in a family.
+ * @param {Conversation[]} family
+ * @param {Turn} turn
+ */
+export const nextAttempt = (family, turn) => 1 + Math.max(-1, ...attemptsAt(family, turn).map(({ attempt }) => attempt ?? 0));
+
+/**
  * alternatives returns a conversation for each turn that has been tried at one place of the current conversation, oldest first.
  * @param {Conversation} current
  * @param {Conversation[]} family has the other conversations of its family, the most recently saved first.
  * @param {number} at
  */
 export function alternatives(current, family, at) {
-  // A turn's id is in only one place of a family, so it stands for all the turns before it too.
-  const sharing = [current, ...family].filter(({ turns }) => turns[at] && turns[at - 1]?.id === current.turns[at - 1]?.id);
-  const byAge = [...sharing].sort((a, b) => (a.branchedAt ?? 0) - (b.branchedAt ?? 0));
-  const ids = new Set(byAge.map(({ turns }) => turns[at].id));
-  return [...ids].map((id) => /** @type {Conversation} */ (sharing.find(({ turns }) => turns[at].id === id)));
+  const sharing = [current, ...family].filter(({ turns }) => turns[at] && nodeOf(turns[at - 1]) === nodeOf(current.turns[at - 1]));
+  const byAge = [...sharing].sort((a, b) => (a.branchedAt ?? 0) - (b.branchedAt ?? 0) || attemptOf(a.turns[at]) - attemptOf(b.turns[at]));
+  const nodes = new Set(byAge.map(({ turns }) => nodeOf(turns[at])));
+  return [...nodes].map((node) => /** @type {Conversation} */ (sharing.find(({ turns }) => nodeOf(turns[at]) === node)));
+}
+
+/**
+ * @param {Turn} a
+ * @param {Turn} b
+ */
+const haveSameWords = (a, b) => a.content === b.content && a.reasoning === b.reasoning;
+
+/**
+ * covers returns whether a path has all of another. The last reply of the other may be one that was saved before its end.
+ * @param {Turn[]} path
+ * @param {Turn[]} other
+ */
+function covers(path, other) {
+  return other.every((turn, i) => {
+    if (path[i]?.id !== turn.id) return false;
+    const [whole, part] = [kept(path[i]), kept(turn)];
+    const mayGoOn = i === other.length - 1 && (part.cutShort || isLeftOut(part));
+    return haveSameWords(whole, part) || (mayGoOn && whole.content.startsWith(part.content) && whole.reasoning.startsWith(part.reasoning));
+  });
+}
+
+/**
+ * joined returns what to save so that a family has an imported conversation too, or null if it has all of that already.
+ * A conversation that the imported one only continues keeps its settings. One that has gone another way stays as it is.
+ * @param {Conversation} imported
+ * @param {Conversation[]} family has the conversations of its family that are here.
+ * @param {string} spareId
+ * @returns {Conversation | null}
+ */
+export function joined(imported, family, spareId) {
+  if (family.some(({ turns }) => covers(turns, imported.turns))) return null;
+  // Two browsers may have given the same number to different replies.
+  const turns = imported.turns.map(settled).map((turn) => {
+    const twin = attemptsAt(family, turn).find((other) => haveSameWords(kept(other), turn));
+    return { ...turn, attempt: twin ? attemptOf(twin) : Math.max(attemptOf(turn), nextAttempt(family, turn)) };
+  });
+  const continued = family.find((here) => covers(turns, here.turns) && !here.turns.some(({ replyId }) => replyId));
+  if (continued) return { ...continued, turns };
+  if (!family.some(({ id }) => id === imported.id)) return { ...imported, turns };
+  return { ...imported, id: spareId, family: familyOf(imported), branchedAt: Date.now(), turns };
 }
 
 /**
@@ -59,6 +153,7 @@ const fold = (text) => text.normalize("NFKD").replace(/[\u0300-\u036f]/g, "").to
  */
 function hasWords({ turns }, words) {
   if (words.length === 0) return true;
-  const text = fold(turns.flatMap(({ prompt, content, files = [] }) => [prompt, content, ...files.flatMap(Object.values)]).join("\n"));
+  const shown = turns.map(settled).flatMap(({ prompt, content, files = [] }) => [prompt, content, ...files.flatMap(({ name, text }) => [name, text])]);
+  const text = fold(shown.join("\n"));
   return words.every((word) => text.includes(word));
 }

@@ -2,8 +2,9 @@
 
 import * as archive from "./archive.js";
 import * as attachments from "./attachments.js";
-import { alternatives, familyOf, listed } from "./branches.js";
+import { alternatives, familyOf, isLeftOut, joined, kept, listed, nextAttempt, nodeOf, settled } from "./branches.js";
 import * as conversations from "./conversations.js";
+import * as editors from "./editors.js";
 import { render } from "./markdown.js";
 import { $, ask, button, bytes, copyButton, count, element, plain, remember } from "./page.js";
 
@@ -28,8 +29,6 @@ let current = null;
 let offered = { published: [], withdrawn: [] };
 // labels has what the list says of a model beside its name, by that name.
 let labels = new Map();
-// editing is { turn, text } while the user is changing a message that has been sent, and otherwise null.
-let editing = null;
 // family has the other branches of the open conversation.
 let family = [];
 // unsaved has the conversations that did not fit in the browser's storage, by their ids.
@@ -260,8 +259,10 @@ function showList() {
 
 function showConversation() {
   showList();
-  $("#messages").replaceChildren(...current.turns.map((turn) => showTurn(turn, $("#turn").content.firstElementChild.cloneNode(true))));
-  $("#messages").scrollTop = $("#messages").scrollHeight;
+  const { scrollTop } = $("#messages");
+  const items = current.turns.map((turn) => showTurn(turn, $("#turn").content.firstElementChild.cloneNode(true)));
+  const isTyping = editors.keepingCursor(() => $("#messages").replaceChildren(...items));
+  $("#messages").scrollTop = isTyping ? scrollTop : $("#messages").scrollHeight;
   showSend();
 }
 
@@ -269,7 +270,7 @@ function showTurn(turn, item) {
   const live = turn === replying?.turn;
   item.ariaBusy = live;
   showPrompt(turn, item);
-  const reply = live ? turn : conversations.kept(turn);
+  const reply = live ? turn : kept(turn);
   $(".reasoning", item).hidden = !reply.reasoning;
   $(".reasoning summary", item).textContent = live && !turn.content ? "Thinking…" : "Reasoning";
   $(".reasoning div", item).textContent = reply.reasoning;
@@ -282,11 +283,11 @@ function showTurn(turn, item) {
 // showButtons draws the line under a reply.
 function showButtons(turn, item) {
   const live = turn === replying?.turn;
-  const reply = live ? turn : conversations.kept(turn);
+  const reply = live ? turn : kept(turn);
   const notes = reply.tokens ? [count(reply.tokens, "token"), `${reply.tokensPerS.toFixed(1)} tokens/s`] : [];
   if (reply.cutShort && !live) notes.push(reply.tokens ? "reached the limit on tokens" : reply.replyId ? "unfinished" : "stopped");
   const mayStillCome = live || (reply.replyId && !lost.has(reply.replyId));
-  if (!mayStillCome && conversations.isLeftOut(reply)) notes.push("later replies will not see this message");
+  if (!mayStillCome && isLeftOut(reply)) notes.push("later replies will not see this message");
   const { version, retired, confirmed } = reply.version ?? {};
   if (retired) notes.push(`from version ${version}, which the operator has ${retired}`);
   else if (version && !confirmed) notes.push(`from version ${version}, which no tracker could confirm as the newest`);
@@ -308,47 +309,53 @@ function showPrompt(turn, item) {
   item.dataset.turn = turn.id;
   $(".user", item).textContent = turn.prompt;
   $(".files", item).replaceChildren(...(turn.files ?? []).map(attachments.chip));
-  if (editing?.turn.id !== turn.id) return;
-  const form = $("#editor").content.firstElementChild.cloneNode(true);
-  const { text, cancel } = form.elements;
-  text.value = editing.text;
-  text.oninput = () => (editing.text = text.value);
-  cancel.onclick = () => edit(null);
-  text.onkeydown = (event) => {
-    if (event.key === "Escape") edit(null);
-    if (isSendKey(event)) form.requestSubmit();
+  if (!editors.isOpen(turn.id)) return;
+  const cancel = () => {
+    editors.close(turn.id);
+    keepingPlace(showConversation);
   };
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    if (tidied(text.value) || turn.files) branch(turn, tidied(text.value));
+  const send = (text) => {
+    if (!tidied(text) && !turn.files) return "The message is empty.";
+    if (!maySendAt(turn)) return "Wait for the reply to end, or stop it.";
+    if (checkSettings()) {
+      editors.close(turn.id);
+      branch(turn, tidied(text));
+    }
+    return "";
   };
   $(".user", item).hidden = true;
-  $(".user", item).after(form);
+  $(".user", item).after(editors.form(turn.id, { send, cancel, isSendKey }));
+}
+
+// keepingPlace calls redraw, and scrolls back to where the reader was.
+function keepingPlace(redraw) {
+  const { scrollTop } = $("#messages");
+  redraw();
+  $("#messages").scrollTop = scrollTop;
 }
 
 function edit(turn) {
-  const { scrollTop } = $("#messages");
-  editing = turn && { turn, text: turn.prompt };
-  showConversation();
-  $("#messages").scrollTop = scrollTop;
-  $(".editor textarea")?.focus();
+  editors.open(turn);
+  keepingPlace(showConversation);
+  editors.focus(turn.id);
 }
 
+const turnsBefore = ({ id }) => current.turns.slice(0, current.turns.findIndex((turn) => turn.id === id));
+const maySendAt = (turn) => !replying && !turnsBefore(turn).some(isUnderWay);
+
 // branch asks for a reply to a prompt in a turn's place. The conversation as it was stays, as another branch.
-function branch({ id, files }, prompt) {
-  const before = current.turns.slice(0, current.turns.findIndex((turn) => turn.id === id));
-  if (replying || before.some(isUnderWay) || !checkSettings()) return;
-  const turns = before.map((turn) => ({ ...conversations.kept(turn), id: turn.id, files: turn.files, replyId: undefined, earlier: undefined }));
-  editing = null;
+function branch(turn, prompt) {
+  if (!maySendAt(turn) || !checkSettings()) return;
+  const turns = turnsBefore(turn).map(settled);
   show({ ...conversations.create(current.model, readSettings()), family: familyOf(current), branchedAt: Date.now(), turns });
-  converse({ id: conversations.newId(), prompt, files });
+  converse({ id: conversations.newId(), prompt, files: turn.files });
 }
 
 function branchButtons(at) {
   const choices = alternatives(current, family, at);
   const place = choices.indexOf(current);
   if (choices.length < 2) return [];
-  const step = (sign, ariaLabel, to) => Object.assign(button(sign, () => open(latest(to) ?? current), "branch"), { ariaLabel, disabled: !to });
+  const step = (sign, ariaLabel, to) => Object.assign(button(sign, () => keepingPlace(() => open(latest(to) ?? current)), "branch"), { ariaLabel, disabled: !to });
   return [step("‹", "Earlier branch", choices[place - 1]), element("small", `${place + 1}/${choices.length}`), step("›", "Later branch", choices[place + 1])];
 }
 
@@ -393,11 +400,18 @@ function converse(turn) {
   follow(current, "PUT");
 }
 
+// retry asks again for the last reply. If that has any words, it stays as another branch.
 function retry() {
   if (!checkSettings()) return;
-  const last = current.turns.pop();
-  const { replyId, files, ...earlier } = conversations.kept(last);
-  converse({ id: last.id, attempt: (last.attempt ?? 0) + 1, prompt: last.prompt, files: last.files, earlier: earlier.content ? earlier : undefined });
+  const last = current.turns.at(-1);
+  const { files, ...earlier } = settled(last);
+  const isElsewhere = family.some(({ turns }) => turns.some((turn) => nodeOf(turn) === nodeOf(last)));
+  if ((earlier.content || earlier.reasoning) && !isElsewhere) {
+    save({ ...current, id: conversations.newId(), family: familyOf(current), turns: current.turns.map(settled) });
+  }
+  const attempt = nextAttempt([current, ...family], last);
+  current.turns.pop();
+  converse({ id: last.id, attempt, prompt: last.prompt, files, earlier: earlier.content ? earlier : undefined });
 }
 
 // follow streams the reply to a conversation's last turn, from its start. The node keeps computing a reply while the page
@@ -502,20 +516,33 @@ $("#search").oninput = showList;
 $("#export").onclick = () => archive.download(everything());
 $("#import").onclick = () => $("#import-file").click();
 
+// add joins imported conversations to those that are here, and says what came of it.
+function add(imported) {
+  const here = Map.groupBy(everything(), familyOf);
+  const gained = new Set();
+  const unfit = new Set();
+  for (const conversation of imported) {
+    const relatives = here.get(familyOf(conversation)) ?? [];
+    const next = joined(conversation, relatives, conversations.newId());
+    if (!next) continue;
+    save(next);
+    here.set(familyOf(next), [next, ...relatives.filter(({ id }) => id !== next.id)]);
+    gained.add(familyOf(next));
+    if (unsaved.has(next.id)) unfit.add(familyOf(next));
+  }
+  if (gained.size === 0) return "Nothing was imported, since all of that file is here already.";
+  const saved = `Imported ${count(gained.size - unfit.size, "conversation")}.`;
+  return unfit.size === 0 ? saved : `${saved} This browser has no room for ${unfit.size} more, which will be gone after a reload.`;
+}
+
 $("#import-file").onchange = async ({ target: picker }) => {
   try {
-    const imported = archive.parse(await picker.files[0].text());
-    // A conversation that is here already keeps its settings, and gains only the turns that it lacks.
-    for (const conversation of imported) {
-      const here = latest(conversation);
-      const lacked = conversation.turns.filter(({ id }) => !here?.turns.some((turn) => turn.id === id));
-      if (lacked.length > 0) save(here ? Object.assign(here, { turns: [...here.turns, ...lacked] }) : conversation);
-    }
-    $("#imported").textContent = `Imported ${count(listed(imported, "").length, "conversation")}.`;
+    $("#imported").textContent = add(archive.parse(await picker.files[0].text()));
   } catch (error) {
     $("#imported").textContent = plain(error);
   }
   picker.value = "";
+  if (unsaved.has(current.id)) open(unsaved.get(current.id));
   showSaved();
 };
 

@@ -9,6 +9,9 @@
 // A browser that quits gives a page no time to save, so a reply is stored as it comes. It goes under a second key, since
 // rewriting the conversation that often would race with other tabs. load adds it to its turn, so save keeps it there too.
 
+import { isLeftOut, kept } from "./branches.js";
+import { revive, shared, sweep } from "./texts.js";
+
 const prefix = "conversation ";
 const unfinishedPrefix = "unfinished ";
 
@@ -19,7 +22,7 @@ export const create = (model, settings) => ({ id: newId(), model, settings, turn
 const loadUnfinished = (id) => JSON.parse(localStorage.getItem(unfinishedPrefix + id));
 
 export function load(id) {
-  const conversation = JSON.parse(localStorage.getItem(prefix + id));
+  const conversation = JSON.parse(localStorage.getItem(prefix + id), revive);
   const unfinished = loadUnfinished(id);
   conversation?.turns.forEach((turn, i, turns) => {
     turn.id ??= String(i); // Earlier versions gave turns no ids.
@@ -31,6 +34,7 @@ export function load(id) {
 export function remove(id) {
   localStorage.removeItem(unfinishedPrefix + id);
   localStorage.removeItem(prefix + id);
+  sweep();
 }
 
 // isAboutUnfinished returns whether a storage event is only about a reply that is still coming.
@@ -86,11 +90,29 @@ function write(id, text) {
   }
 }
 
+// serialised returns a conversation's text, in which its files, and the turns that it may have from another branch, are shared.
+function serialised(conversation, mayAdd) {
+  const turns = conversation.turns.map((turn, i, { length }) => {
+    const files = turn.files?.map((file) => ({ ...file, text: shared(file.text, mayAdd), picture: shared(file.picture, mayAdd) }));
+    const mayBeCopy = conversation.family && i < length - 1 && !turn.replyId;
+    const texts = (mayBeCopy ? ["prompt", "content", "reasoning"] : []).map((name) => [name, shared(turn[name], mayAdd)]);
+    return { ...turn, files, ...Object.fromEntries(texts) };
+  });
+  return JSON.stringify({ ...conversation, turns });
+}
+
 // save stores a conversation, without undoing what other tabs have saved. It throws if the browser's storage is full.
 export function save(conversation, live) {
   const stored = load(conversation.id);
   const savedAt = Math.max(Date.now(), (stored?.savedAt ?? 0) + 1);
-  write(conversation.id, JSON.stringify({ ...conversation, turns: merged(conversation, stored), savedAt }));
+  const next = { ...conversation, turns: merged(conversation, stored), savedAt };
+  try {
+    write(conversation.id, serialised(next, true));
+  } catch {
+    // Moving a text to a key of its own takes twice its room for a moment, so it may fit where it is.
+    sweep();
+    write(conversation.id, serialised(next, false));
+  }
   Object.assign(conversation, { turns: merged(conversation, stored, live), savedAt });
   // The second key goes last, so that its words stay if the storage is full or the browser quits in between.
   const mayStillGrow = loadUnfinished(conversation.id)?.replyId === conversation.turns.at(-1).replyId;
@@ -109,13 +131,6 @@ export function saveUnfinished(id, { prompt, files, earlier, ...reply }) {
     // The storage is full, which save reports when the reply ends.
   }
 }
-
-// kept returns the reply that stands for a turn: the one from before a Retry, unless that has brought a whole one, or the
-// earlier one had failed and the Retry has brought some words.
-export const kept = (turn) => (turn.earlier?.error && !isLeftOut(turn) ? turn : (turn.earlier ?? turn));
-
-// isLeftOut returns whether later requests leave a turn out, because its reply failed or never began.
-export const isLeftOut = ({ content, reasoning, error }) => Boolean(error) || !(content || reasoning);
 
 // all returns every saved conversation, newest first.
 export function all() {

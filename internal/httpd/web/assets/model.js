@@ -15,6 +15,7 @@ import { ask, byId, bytes, count, duration, get, number, plain, poll } from "./p
  * @property {number} local_bytes
  * @property {number} first_reply_bytes
  * @property {boolean} fetched
+ * @property {Held[]} other_versions
  * @property {"" | "likely" | "fill" | "whole"} idle_goal
  * @property {string} idle_halted
  */
@@ -31,6 +32,7 @@ import { ask, byId, bytes, count, duration, get, number, plain, poll } from "./p
  * @property {number} tokens_per_s
  * @property {string} unsupported
  */
+/** @typedef {{ version: string, bytes: number }} Held is what the chats have of one version of a model. */
 /** @typedef {{ models: Model[], withdrawn: string[], isDonor: boolean, bytesPerS: number }} Machine */
 
 class Selection {
@@ -193,10 +195,13 @@ async function setIdleGoal(goal) {
 
 byId("remove").onclick = async () => {
   const model = selected.name;
-  if (!confirm(`Delete all that this machine has downloaded of ${model}? Donated copies, imported files and your conversations stay.`)) return;
   const refusal = byId("remove-refusal");
   refusal.textContent = "";
   try {
+    /** @type {Held[]} */
+    const held = await selected.get("ui/versions");
+    const what = held.length > 0 ? ` That is ${describeHeld(held)}.` : "";
+    if (!confirm(`Delete all that this machine has downloaded of ${model}?${what} Donated copies, imported files and your conversations stay.`)) return;
     const response = await ask("ui/remove", { method: "POST", body: new URLSearchParams({ model }) });
     if ((await response.json()) === 0) throw new Error("No disk was freed. What is here of it is donated, imported, or shared with another model.");
   } catch (error) {
@@ -218,7 +223,7 @@ function draw() {
   byId("map").style.visibility = grid ? "" : "hidden";
   byId("legend").style.visibility = grid ? "" : "hidden";
   // A donor's process starts its chatter only on demand, and until then cannot see the slices that chats have only begun.
-  const isRemovable = grid ? grid.fetched || machine.isDonor : isWithdrawn;
+  const isRemovable = grid ? grid.fetched || grid.other_versions.length > 0 || machine.isDonor : isWithdrawn;
   byId("remove").hidden = !isRemovable;
   if (model && grid) {
     byId("local").textContent = describeLocal(model, grid);
@@ -237,8 +242,12 @@ function draw() {
  */
 function describeLocal(model, grid) {
   const share = ((100 * grid.local_bytes) / model.bytes).toFixed(1);
-  return `${number(grid.local_slices)} of ${count(model.slices, "slice")} · ${bytes(grid.local_bytes)} of ${bytes(model.bytes)} · ${share}%`;
+  const others = grid.other_versions.length > 0 ? ` · also ${describeHeld(grid.other_versions)}` : "";
+  return `${number(grid.local_slices)} of ${count(model.slices, "slice")} · ${bytes(grid.local_bytes)} of ${bytes(model.bytes)} · ${share}%${others}`;
 }
+
+/** @param {Held[]} held */
+const describeHeld = (held) => held.map((h) => `${bytes(h.bytes)} of version ${h.version}`).join(" and ");
 
 /**
  * describeForecast says what a first chat will cost, which users must know before they wait for it.
