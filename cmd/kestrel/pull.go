@@ -14,6 +14,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
+// notKept is for a model whose imported weights a pull could not copy.
+const notKept = "%s is not kept, because the disk or the --cache limit has no room for a copy of its imported weights."
+
 func newPullCommand(env *environment) *cobra.Command {
 	var all, background, cancel bool
 	cmd := &cobra.Command{
@@ -24,7 +27,7 @@ it downloads the whole model, so that any chat works offline. If a pull is inter
 it. Pull reads the weights that are here already, and downloads any damaged ones again.
 
 With --all or --background the model is kept: its weights never make way for another's, even if the pull is
-interrupted or cancelled. Only kestrel rm deletes them.
+interrupted or cancelled. Only kestrel rm deletes them. Weights in an imported file are copied, if there is room.
 
 With --background, pull returns at once. A running kestrel serve or kestrel donate then downloads the whole
 model whenever your connection is idle, at a lower priority than anyone's chat, and continues after a restart.
@@ -52,6 +55,9 @@ then on. If an earlier version has been released, ask for the new one as MODEL@s
 					return err
 				}
 				tellOfUploads(env)
+				if all && !m.Kept {
+					env.note(notKept, m.Ref())
+				}
 				tellOfFiles(env, m)
 				return reportHolding(env, m)
 			})
@@ -77,6 +83,11 @@ func pullWhenIdle(ctx context.Context, env *environment, c control.Chatter, mode
 	}
 	if m.IdleGoal != inventory.GoalNone {
 		env.note("%s: %s.", m.Name, idleWords(m))
+	} else if whole && !m.Kept {
+		env.note(notKept, m.Ref())
+	}
+	if whole {
+		tellOfFiles(env, m)
 	}
 	return reportHolding(env, m)
 }

@@ -97,7 +97,8 @@ func (e *entry) writtenBytes() int64 {
 }
 
 // discard drops an entry whose file is damaged, or could not be saved. A finished file that was donated goes into
-// quarantine, as does one that has replaced such a file. So does a cached one, unless it was read, and was wrong or too short, twice.
+// quarantine, as does one that has replaced such a file. So does a kept one. So does any other, unless it was read, and was wrong
+// or too short, twice.
 func (s *Store) discard(e *entry, cause error) {
 	s.opts.Log.Warn("a slice is damaged or could not be saved, so it is dropped; it will be fetched again if it is needed", "slice", e.slice.Hash, "err", cause)
 	donated := !s.opts.Evict
@@ -109,7 +110,7 @@ func (s *Store) discard(e *entry, cause error) {
 		switch {
 		case e.link != nil:
 			return s.Imports.failLinkLocked(e, cause)
-		case e.durable && mayBeIntact, donated && s.index.hasReplaced(e):
+		case e.durable && (mayBeIntact || s.index.kept.Covers(e.slice.Hash)), donated && s.index.hasReplaced(e):
 			e.quarantine = &quarantinedFile{slice: e.slice, takesRoom: donated && !errors.Is(cause, fs.ErrNotExist)}
 		}
 		return []*entry{e}

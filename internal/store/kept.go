@@ -67,11 +67,11 @@ func BlameKept(err error, kept retain.Kept, keptBytes int64) error {
 	}
 	var names []string
 	for _, m := range kept {
-		names = append(names, m.Name())
+		names = append(names, fmt.Sprintf("%s@%.12s", m.Name(), m.Hash())) // Only this name reaches a version of another swarm.
 	}
 	slices.Sort(names)
-	return fmt.Errorf("%w; the models that this machine keeps (%s) take %v, and only `kestrel rm` deletes them",
-		err, strings.Join(slices.Compact(names), ", "), units.Bytes(keptBytes))
+	return fmt.Errorf("%w; the models that this machine keeps (%s) take %v, and only `kestrel rm` deletes them, as in `kestrel rm %s`",
+		err, strings.Join(names, ", "), units.Bytes(keptBytes), names[0])
 }
 
 // NeedsNoRoom returns a function that reports whether a slice takes none of the room that chats share: it lies in an imported file,

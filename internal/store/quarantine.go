@@ -20,10 +20,12 @@ import (
 //
 // A donated file in quarantine counts against the cap, except while its replacement is being written.
 
-// A file in quarantine is read again after firstReread, and then after twice as long each time, up to maxReread.
+// A file in quarantine is read again after firstReread, and then after twice as long each time, up to maxReread. A cache's
+// owner may be waiting for the file, so there the limit is maxCacheReread.
 const (
-	firstReread = 10 * time.Second
-	maxReread   = time.Hour
+	firstReread    = 10 * time.Second
+	maxReread      = time.Hour
+	maxCacheReread = time.Minute
 )
 
 // Quarantine looks after a store's files that have failed their check.
@@ -114,12 +116,16 @@ func (q *Quarantine) find(h manifest.Hash) *quarantinedFile {
 // prove intact count again. So a disk that drops out for a moment costs no copy, and needs no restart.
 func (q *Quarantine) Recover(ctx context.Context) {
 	s := q.store
+	maxPause := maxReread
+	if s.opts.Evict {
+		maxPause = maxCacheReread
+	}
 	for range ctxtime.Tick(ctx, firstReread) {
 		var due []manifest.Hash
 		s.mu.Lock()
 		for h, f := range s.index.quarantined {
 			if !time.Now().Before(f.dueAt) {
-				f.pause = min(max(2*f.pause, firstReread), maxReread)
+				f.pause = min(max(2*f.pause, firstReread), maxPause)
 				f.dueAt = time.Now().Add(f.pause)
 				due = append(due, h)
 			}

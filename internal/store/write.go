@@ -40,6 +40,9 @@ func (s *Store) begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 	s.mu.Lock()
 	have, err = s.index.resume(slice, !evict)
 	need := footprint{capBytes: int64(slice.Bytes) - s.index.quarantinedRoom(slice.Hash), diskBytes: int64(slice.Bytes)}
+	if s.index.quarantined[slice.Hash] != nil && s.index.kept.Covers(slice.Hash) {
+		need.diskBytes = 0 // The replacement borrows from the headroom, until it takes the damaged file's place.
+	}
 	s.mu.Unlock()
 	if errors.Is(err, ErrMissing) {
 		err = s.Cache.makeRoom(need, evict, nil)

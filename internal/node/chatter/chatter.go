@@ -70,6 +70,7 @@ type Chatter struct {
 	ctx context.Context
 
 	disk       disk
+	keeper     *keeper
 	resolver   resolver
 	fetcher    *fetcher
 	prefetcher *pager.Prefetcher
@@ -88,7 +89,9 @@ type Chatter struct {
 // New returns a Chatter whose chats and downloads all end when ctx does.
 // The caller must run RunHousekeeping, and call CloseEngines after ctx has ended.
 func New(ctx context.Context, cfg Config) *Chatter {
-	c := &Chatter{cfg: cfg, ctx: ctx, disk: disk{cfg.Store, cfg.DataDir, pager.NewRoom(cfg.Store)}}
+	c := &Chatter{cfg: cfg, ctx: ctx, disk: disk{cfg.Store, pager.NewRoom(cfg.Store)}}
+	c.keeper = &keeper{record: KeptRecord(cfg.DataDir), store: cfg.Store, metadata: cfg.Metadata}
+	c.keeper.mend()
 	c.models.keepAlive = cfg.Llama.KeepAlive.Or(-1)
 	c.models.log = cfg.Log
 	c.destinations.cfg = &c.cfg
@@ -115,6 +118,7 @@ func (c *Chatter) RunHousekeeping() {
 	var tasks sync.WaitGroup
 	tasks.Go(c.tendCache)
 	tasks.Go(c.tendHoldings)
+	tasks.Go(func() { c.keeper.keepMending(c.ctx) })
 	if models := c.cfg.Metadata.All(); len(models) > 0 {
 		// This also gives the folder of an earlier version its spare files. A failure is reported by the next chat or pull.
 		_ = c.cfg.Metadata.RewriteIfDamaged(models[0])
@@ -169,7 +173,7 @@ func (c *Chatter) Show(ctx context.Context, model string) (inventory.Model, erro
 func (c *Chatter) describe(m *manifest.Manifest) inventory.Model {
 	model := c.cfg.Inventory.Describe(m)
 	model.Files = c.cfg.Store.Imports.FilesInUse(m.Contains)
-	model.Kept = c.cfg.Store.Cache.Kept().Has(m)
+	model.Kept = c.cfg.Store.Cache.Kept().Has(m) && len(model.Files) == 0
 	model.Running, model.Loaded = c.models.describe(m)
 	model.IdleGoal, model.IdleHalted = c.IdleGoal(m)
 	return model

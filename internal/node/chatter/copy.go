@@ -141,7 +141,7 @@ func (j *copyJob) readsInPlace(ctx context.Context, from *foreignModel) bool {
 func (c *Chatter) copy(ctx context.Context, from *foreignModel) (matched []int, err error) {
 	m := from.manifest
 	// A file that matches no slice is another model's, and makes nothing kept.
-	keep := sync.OnceValue(func() error { return c.disk.keep(m) })
+	keep := sync.OnceValue(func() error { return c.keeper.keep(m) })
 	copySlices := func(indexes []int) ([]int, error) {
 		return c.fetcher.eachMatch(ctx, from, indexes, func(link store.Link, data []byte) error {
 			if err := keep(); err != nil {

@@ -19,9 +19,7 @@ import (
 // disk says which of a model's slices the chatter has, and whether it has room for more.
 type disk struct {
 	store *store.Store
-	// dir is the chatter's data folder, which is on the same disk as the store.
-	dir  string
-	room *pager.Room
+	room  *pager.Room
 }
 
 // missing returns those of the slices that are not in the chatter's store.
@@ -82,6 +80,30 @@ func (d disk) reserve(m *manifest.Manifest, indexes []int) (release func(), err 
 // unlinked returns those of the slices that are not read from an imported file.
 func (d disk) unlinked(m *manifest.Manifest, indexes []int) []int {
 	return slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return d.store.Imports.Linked(m.Slice(i).Hash) })
+}
+
+// linked returns the slices of m that are read from an imported file.
+func (d disk) linked(m *manifest.Manifest) []int {
+	return slices.DeleteFunc(allSlices(m), func(i int) bool { return !d.store.Imports.Linked(m.Slice(i).Hash) })
+}
+
+// allImported reports whether every slice of m can be read from an imported file.
+func (d disk) allImported(m *manifest.Manifest) bool {
+	return !slices.ContainsFunc(allSlices(m), func(i int) bool { return !d.store.Imports.Imported(m.Slice(i).Hash) })
+}
+
+// own gives a slice that is read from an imported file a file of its own. If the imported one proves damaged, the slice is left missing.
+func (d disk) own(slice manifest.Slice) error {
+	if !d.store.Imports.Linked(slice.Hash) {
+		return nil
+	}
+	data, err := d.store.Read(slice, nil)
+	if err == nil {
+		return d.store.Imports.Copy(slice, data)
+	} else if store.Inconclusive(err) {
+		return err
+	}
+	return nil
 }
 
 // verify reads those of the slices that the store has, and drops the damaged ones. An error means that one could not

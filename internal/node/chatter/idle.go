@@ -177,7 +177,7 @@ func (i *idler) addWhole(m *manifest.Manifest) error {
 		return err
 	}
 	c.markOwned(m)
-	if err := c.disk.keep(m); err != nil {
+	if err := c.keepIdly(m); err != nil {
 		return err
 	}
 	i.change(func(i *idler) {
@@ -366,6 +366,7 @@ func (c *Chatter) IdleGoal(m *manifest.Manifest) (goal inventory.Goal, halted st
 	i := c.idle
 	id := m.ID()
 	missingBytes := bytesOf(m, c.disk.missing(m, allSlices(m)))
+	awaitsCopy := len(c.disk.toOwnIdly(m)) > 0
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	halted = i.halted
@@ -374,7 +375,7 @@ func (c *Chatter) IdleGoal(m *manifest.Manifest) (goal inventory.Goal, halted st
 	}
 	fetchingLikely := i.goals.Likely == id && i.active && halted == ""
 	switch {
-	case missingBytes == 0:
+	case missingBytes == 0 && !(i.goals.Whole[id] && awaitsCopy):
 	case i.goals.Whole[id] && !c.cfg.Inventory.Obtainable(m):
 		return inventory.GoalWhole, c.retiredReason(m)
 	case i.goals.Whole[id] && !i.active:

@@ -1,6 +1,7 @@
 package chatter
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -87,7 +89,7 @@ func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
 		if !listed && catalog.Version > 0 {
 			all := c.cfg.Metadata.All()
 			at := slices.IndexFunc(all, func(m *manifest.Manifest) bool { return m.ID() == id })
-			if at < 0 || len(c.disk.missing(all[at], allSlices(all[at]))) == 0 {
+			if at < 0 || (c.ownIdly(ctx, all[at]) == nil && len(c.disk.missing(all[at], allSlices(all[at]))) == 0) {
 				break
 			}
 			if next := c.successor(ctx, all[at]); next != nil {
@@ -152,18 +154,49 @@ func (c *Chatter) finishWhole(ctx context.Context, key string, id manifest.Model
 		return false
 	}
 	// The goal may come from an earlier Kestrel, or from the version that this one has replaced.
-	if !c.cfg.Store.Cache.Kept().Has(m) && c.disk.keep(m) != nil {
+	if c.keepIdly(m) != nil {
 		return false
 	}
 	all := allSlices(m)
 	c.fetcher.fetchIdly(ctx, m, c.fetcher.byPopularity(ctx, m))
-	if len(c.disk.missing(m, all)) > 0 {
+	if c.ownIdly(ctx, m) != nil || len(c.disk.missing(m, all)) > 0 {
 		return false
 	}
 	if c.cfg.Store.Save(ctx, m.HashesOf(all)) != nil || c.disk.verify(ctx, m, all) != nil {
 		return false
 	}
 	return len(c.disk.missing(m, all)) == 0 && c.saveManifest(m) == nil
+}
+
+// keepIdly keeps a version that is to be fetched in the background, unless all of it is imported and there is no room for a copy.
+func (c *Chatter) keepIdly(m *manifest.Manifest) error {
+	staysImported := c.disk.allImported(m) && !c.cfg.Store.Room.Fits(bytesOf(m, c.disk.linked(m)))
+	if staysImported || c.cfg.Store.Cache.Kept().Has(m) {
+		return nil
+	}
+	return c.keeper.keep(m)
+}
+
+// toOwnIdly returns the slices of m that are read from imported files, if the store has free room for them beside the missing ones.
+func (d disk) toOwnIdly(m *manifest.Manifest) []int {
+	linked := d.linked(m)
+	if len(linked) == 0 || !d.store.Room.Fits(bytesOf(m, linked)+bytesOf(m, d.missing(m, allSlices(m)))) {
+		return nil
+	}
+	return linked
+}
+
+// ownIdly copies a version's slices out of any imported files, for as long as that evicts nothing.
+func (c *Chatter) ownIdly(ctx context.Context, m *manifest.Manifest) error {
+	for _, i := range c.disk.toOwnIdly(m) {
+		if ctx.Err() != nil || !c.cfg.Store.Room.Fits(int64(m.SliceBytes(i))) {
+			return cmp.Or(context.Cause(ctx), store.ErrFull)
+		}
+		if err := c.disk.own(m.Slice(i)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // byPopularity returns the indexes of all of a model's slices, beginning with those that chats commonly use.

@@ -106,7 +106,7 @@ func TestAShortenedImportDoesNotComeBeforeALaterOne(t *testing.T) {
 func TestAPullNamesAnotherVersionsFileThatItNeeds(t *testing.T) {
 	t.Parallel()
 	s := nodetest.New(t)
-	u := newUser(t, s, node.Config{})
+	u := newUser(t, s, node.Config{DiskBytes: chatRoom}) // With more room, the pull would copy the weights.
 	_, file := copyInto(t, "downloads", s.File)
 	must(u.Import(t.Context(), u.model, file))(t)
 	u.publishNewHeader()

@@ -29,6 +29,7 @@ func (u *user) fill(model string) {
 
 func (u *user) stopKeeping(m *manifest.Manifest) {
 	must(0, os.Remove(u.path("kept", m.Hash().String())))(u.t)
+	must(0, os.Remove(u.path(node.SlicesDir, m.Hash().String()+".kept")))(u.t)
 	u.Store().Cache.StopKeeping(m)
 }
 
@@ -40,7 +41,9 @@ func (u *user) path(names ...string) string {
 func (u *user) downgrade() {
 	u.Close()
 	must(0, os.RemoveAll(u.path("kept")))(u.t)
-	must(0, os.Remove(u.path(node.SlicesDir, "kept.migrated")))(u.t)
+	for _, record := range must(filepath.Glob(u.path(node.SlicesDir, "*kept*")))(u.t) {
+		must(0, os.Remove(record))(u.t)
+	}
 }
 
 func (u *user) wantKept(m *manifest.Manifest, want bool) {

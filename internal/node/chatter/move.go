@@ -91,7 +91,7 @@ func (c *Chatter) Move(ctx context.Context, model, path string) (Exported, error
 		return Exported{}, fmt.Errorf("%w; keep %s, which may have some of the weights already, and run the same command to go on", err, mv.paths[0])
 	}
 	_ = os.Remove(c.moveNote(mv.paths[0])) // A note that stays does no harm.
-	_ = c.disk.stopKeeping(m)              // A record that stays only keeps weights that are fetched again.
+	_ = c.keeper.stopKeeping(m)            // A record that stays only keeps weights that are fetched again.
 	return Exported{Model: c.describe(m), Paths: mv.paths, SharedWith: mv.sharedWith}, nil
 }
 

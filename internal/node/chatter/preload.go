@@ -50,6 +50,10 @@ func (r resolver) orStaged(find finder) finder {
 // stored is like versions, but also returns the versions that have not been released.
 func (r resolver) stored(model string) []*manifest.Manifest {
 	name, version, namesOne := strings.Cut(model, "@")
+	if entry, staged := r.cfg.Metadata.Catalog().StagedNamed(name); staged && version == inventory.Staged {
+		version = inventory.VersionOf(entry.Manifest) // An earlier version may have been staged again.
+		model = name + "@" + version
+	}
 	return append(r.versions(model), slices.DeleteFunc(r.cfg.Inventory.Unreleased(), func(m *manifest.Manifest) bool {
 		matches := !namesOne || inventory.IsVersion(m.Hash(), version) || version == r.cfg.Inventory.Fate(m)
 		return m.Name() != name || !matches

@@ -15,7 +15,8 @@ const pullPasses = 4
 
 // Pull downloads a model before any chat needs it. If all is false, it downloads only the dense weights and the
 // experts that most chats use, and otherwise the version is kept. The model may be staged.
-// It reads the slices that are here already, and fetches the damaged ones again.
+// It reads the slices that are here already, and fetches the damaged ones again. It copies those of a kept version out of any
+// imported file, unless they do not fit.
 func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.Model, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
@@ -31,7 +32,16 @@ func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.M
 	if err := c.disk.settleDoubts(ctx, m, wanted); err != nil {
 		return inventory.Model{}, err
 	}
-	release, err := c.disk.reserve(m, c.disk.unlinked(m, wanted))
+	owned := wanted
+	if !all {
+		owned = c.disk.unlinked(m, wanted)
+	}
+	release, err := c.disk.reserve(m, owned)
+	copiesImports := all && err == nil
+	if all && err != nil {
+		owned = c.disk.unlinked(m, wanted)
+		release, err = c.disk.reserve(m, owned)
+	}
 	if err != nil {
 		return inventory.Model{}, err
 	}
@@ -40,8 +50,8 @@ func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.M
 		return inventory.Model{}, err
 	}
 	c.markOwned(m)
-	if all {
-		if err := c.disk.keep(m); err != nil {
+	if copiesImports || (all && !c.disk.allImported(m)) {
+		if err := c.keeper.keep(m); err != nil {
 			return inventory.Model{}, err
 		}
 	}
@@ -52,7 +62,17 @@ func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.M
 			if err := c.disk.verify(ctx, m, batch); err != nil {
 				return err
 			}
-			return c.disk.room.Yield(ctx, func() error { return c.fetcher.fetchMissing(ctx, m, batch) })
+			return c.disk.room.Yield(ctx, func() error {
+				for _, i := range batch {
+					if !copiesImports || ctx.Err() != nil {
+						break
+					}
+					if err := c.disk.own(m.Slice(i)); err != nil {
+						return err
+					}
+				}
+				return c.fetcher.fetchMissing(ctx, m, batch)
+			})
 		})
 	})
 	if err != nil {

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -22,7 +24,13 @@ import (
 // listed version shares with a replaced one.
 func (c *Chatter) Remove(ctx context.Context, model string) (freedBytes int64, err error) {
 	if len(c.resolver.stored(model)) == 0 {
-		if _, err := c.resolver.choose(ctx, model); err != nil {
+		strays := c.keptElsewhere(model)
+		if len(strays) > 0 && namesVersion(model) {
+			return c.removeStrays(strays)
+		}
+		if _, err := c.resolver.choose(ctx, model); err != nil && len(strays) > 0 {
+			return 0, fmt.Errorf("%w; this machine keeps another swarm's model of that name, which `kestrel rm %s` deletes", err, inventory.FullName(strays[0]))
+		} else if err != nil {
 			return 0, err
 		}
 	}
@@ -43,6 +51,34 @@ func (c *Chatter) Remove(ctx context.Context, model string) (freedBytes int64, e
 		return c.removeRetired(ctx, removed, append(kept, listed...))
 	}
 	return c.remove(removed, kept)
+}
+
+// keptElsewhere returns the kept versions that match NAME or NAME@VERSION, for a name that this swarm's library lacks.
+func (c *Chatter) keptElsewhere(model string) []*manifest.Manifest {
+	name, version, namesOne := strings.Cut(model, "@")
+	return slices.DeleteFunc(slices.Clone(c.cfg.Store.Cache.Kept()), func(m *manifest.Manifest) bool {
+		return m.Name() != name || (namesOne && !inventory.IsVersion(m.Hash(), version))
+	})
+}
+
+// removeStrays removes kept versions of other swarms, whose folders may be gone.
+func (c *Chatter) removeStrays(strays retain.Kept) (freedBytes int64, err error) {
+	others, err := c.otherModels(c.cfg.Metadata.All(), nil)
+	if err != nil {
+		return 0, err
+	}
+	kept := slices.DeleteFunc(others, func(m *manifest.Manifest) bool { return strays.Has(m) || !removal{c.cfg.Store, strays}.isHere(m) })
+	if freedBytes, err = c.remove(strays, kept); err != nil {
+		return freedBytes, err
+	}
+	for _, root := range swarmdir.Swarms(c.cfg.DataDir, c.cfg.Metadata.Catalog().Root) {
+		if library := swarmdir.Open(c.cfg.DataDir, root); library != nil {
+			for _, m := range slices.DeleteFunc(library.All(), func(m *manifest.Manifest) bool { return !strays.Has(m) }) {
+				err = errors.Join(err, library.MarkRemoved(m))
+			}
+		}
+	}
+	return freedBytes, err
 }
 
 // replacements returns the listed versions that have taken the place of some removed ones, and that the user has not
@@ -118,7 +154,7 @@ func (c *Chatter) removeRetired(ctx context.Context, removed, kept []*manifest.M
 			continue
 		}
 		if c.cfg.Store.Cache.Kept().Has(old) {
-			if err := c.disk.keep(next); err != nil {
+			if err := c.keeper.keep(next); err != nil {
 				return 0, fmt.Errorf("nothing was deleted: %w", err)
 			}
 		}
@@ -182,7 +218,7 @@ func (c *Chatter) otherModels(among, removed []*manifest.Manifest) ([]*manifest.
 		return nil, fmt.Errorf("nothing was deleted, because another swarm's models may share these weights, and their list cannot be read: %w", err)
 	}
 	for _, m := range among {
-		if !slices.Contains(removed, m) && !c.cfg.Metadata.Removed(m) {
+		if !slices.ContainsFunc(removed, isVersion(m)) && !c.cfg.Metadata.Removed(m) {
 			others = append(others, m)
 		}
 	}
@@ -225,7 +261,7 @@ func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, 
 			for _, m := range removed {
 				if slices.Contains(givenUp, m) {
 					c.owned.remove(m)
-					err = c.disk.stopKeeping(m)
+					err = c.keeper.stopKeeping(m)
 				}
 				if err = errors.Join(err, c.cfg.Metadata.MarkRemoved(m), llama.RemoveSavedContexts(c.contextsDir(), m)); err != nil {
 					break
