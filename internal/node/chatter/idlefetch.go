@@ -168,11 +168,16 @@ func (c *Chatter) finishWhole(ctx context.Context, key string, id manifest.Model
 	return len(c.disk.missing(m, all)) == 0 && c.saveManifest(m) == nil
 }
 
-// keepIdly keeps a version that is to be fetched in the background, unless all of it is imported and there is no room for a copy.
+// keepIdly keeps a version that is to be fetched in the background, if the rest of it fits. It leaves alone one that is all imported
+// and has no room for a copy.
 func (c *Chatter) keepIdly(m *manifest.Manifest) error {
+	missingBytes := bytesOf(m, c.disk.missing(m, allSlices(m)))
 	staysImported := c.disk.allImported(m) && !c.cfg.Store.Room.Fits(bytesOf(m, c.disk.linked(m)))
-	if staysImported || c.cfg.Store.Cache.Kept().Has(m) {
+	switch {
+	case staysImported || c.cfg.Store.Cache.Kept().Has(m):
 		return nil
+	case missingBytes > 0 && !c.cfg.Store.Room.Fits(missingBytes):
+		return store.ErrFull
 	}
 	return c.keeper.keep(m)
 }
