@@ -28,13 +28,15 @@ const (
 	SlicesDir = "slices"
 	lockFile  = "lock"
 	portFile  = "port"
+	// substituteKeyFile has the key that a volunteer uses while its own is damaged.
+	substituteKeyFile = "identity.substitute"
 	// lastUsedFile is where a chatter saves the order in which its slices were used.
 	lastUsedFile = "last-used"
 )
 
 // OwnsName reports whether a donor may have made the file or folder with this name in its own folder.
 func OwnsName(name string) bool {
-	own := []string{KeyFile, SlicesDir, lockFile, portFile, linkSpeedFile, webWaitsFile, fetchedFile, inheritedFile, ownDriveFile, leavingFile}
+	own := []string{KeyFile, substituteKeyFile, SlicesDir, lockFile, portFile, linkSpeedFile, webWaitsFile, fetchedFile, inheritedFile, ownDriveFile, leavingFile}
 	isMark := strings.HasPrefix(name, formatPrefix) || strings.HasPrefix(name, claimPrefix)
 	return slices.Contains(own, name) || swarmdir.OwnsName(name) || isMark || strings.HasSuffix(name, durable.TempSuffix)
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -20,13 +22,13 @@ func readOrMakeKey(dir string) (ed25519.PrivateKey, error) {
 	if key, err := ReadKey(dir); !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
-	return makeKey(keySaver(dir))
+	return makeKey(keySaver(filepath.Join(dir, KeyFile)))
 }
 
-// keySaver returns what replaces the key of the node in dir. If that fails, any earlier key's file is as it was.
-func keySaver(dir string) func(text []byte) error {
+// keySaver returns what replaces the key at path. If that fails, any earlier key's file is as it was.
+func keySaver(path string) func(text []byte) error {
 	return func(text []byte) error {
-		return durable.WriteSecret(filepath.Join(dir, KeyFile), text, rand.Text()+".key")
+		return durable.WriteSecret(path, text, rand.Text()+".key")
 	}
 }
 
@@ -44,9 +46,22 @@ func makeKey(save func(text []byte) error) (ed25519.PrivateKey, error) {
 
 var errDamagedKey = errors.New("the key is damaged")
 
-// ReadKey returns the key of the node in dir.
+// ReadKey returns the key of the node in dir, or else the substitute that a volunteer has for a damaged one.
 func ReadKey(dir string) (ed25519.PrivateKey, error) {
 	path := filepath.Join(dir, KeyFile)
+	key, err := readKeyFile(path)
+	if errors.Is(err, errDamagedKey) {
+		key, err = readKeyFile(path) // The fault may have been in the reading.
+	}
+	if errors.Is(err, errDamagedKey) {
+		if substitute, err := readKeyFile(filepath.Join(dir, substituteKeyFile)); err == nil {
+			return substitute, nil
+		}
+	}
+	return key, err
+}
+
+func readKeyFile(path string) (ed25519.PrivateKey, error) {
 	text, err := durable.ReadSecret(path)
 	if _, isGone := errors.AsType[*durable.SecretGoneError](err); err != nil && !isGone {
 		return nil, err
@@ -58,8 +73,9 @@ func ReadKey(dir string) (ed25519.PrivateKey, error) {
 }
 
 // keyFor returns the key of the node in dir, which the caller must have locked. A volunteer whose key is damaged or gone
-// gets a new key. A seed or a tracker fails instead, because the catalogue lists it by its key.
+// gets a substitute, and the file is left as it is, since it may yet read right. A seed or a tracker fails instead, because the catalogue lists it by its key.
 func keyFor(role wire.Role, dir string, log *slog.Logger) (ed25519.PrivateKey, error) {
+	hideKey(filepath.Join(dir, KeyFile), log)
 	key, err := readOrMakeKey(dir)
 	if role != wire.Chatter && role != wire.Donor {
 		return key, err
@@ -69,8 +85,28 @@ func keyFor(role wire.Role, dir string, log *slog.Logger) (ed25519.PrivateKey, e
 		return makeKey(gone.Substitute)
 	}
 	if errors.Is(err, errDamagedKey) {
-		log.Warn("this node's key is damaged, so the node has a new identity", "key", filepath.Join(dir, KeyFile))
-		return makeKey(keySaver(dir))
+		log.Warn("this node's key is damaged, so the node has another identity until it starts with that file restored", "key", filepath.Join(dir, KeyFile))
+		return makeKey(keySaver(filepath.Join(dir, substituteKeyFile)))
 	}
 	return key, err
+}
+
+// hideKey moves a key among the user's own settings, if other users can read it where it is. An earlier build may have put it there, or
+// its folder may have been copied to such a drive.
+func hideKey(path string, log *slog.Logger) {
+	info, err := os.Stat(path)
+	if err != nil || info.Mode()&0o044 == 0 {
+		return
+	}
+	text, _ := os.ReadFile(path) // A file that cannot be read has no key to move.
+	again, _ := os.ReadFile(path)
+	if _, err := catalog.ParseSigner(text); err != nil || !bytes.Equal(text, again) || !durable.IsExposed(filepath.Dir(path)) {
+		return
+	}
+	if err := keySaver(path)(text); err != nil {
+		log.Warn("other users of this machine can read this node's key, and it cannot be moved", "error", err)
+		return
+	}
+	log.Warn("other users of this machine could read this node's key, so it has been moved among your own settings; "+
+		"if one may have copied it, delete this file to get a new identity", "key", path)
 }
