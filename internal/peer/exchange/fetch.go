@@ -43,6 +43,10 @@ type fetch struct {
 	patience patience
 	// cutOff means that at some time since bytes last came, no tracker has answered.
 	cutOff bool
+	// unheld means that a user waits for the fetch, and that at its last tick no source was known for any of its slices, which are
+	// those of model.
+	unheld bool
+	model  manifest.ModelID
 	// done receives the outcome. Only the first outcome counts.
 	done chan error
 }
@@ -114,6 +118,8 @@ func (x *Exchange) tick(f *fetch) {
 	if !x.patienceGiven {
 		webServers{x}.excuse(f)
 	}
+	f.model = f.missing[0].Model
+	f.unheld = f.userWaits() && !slices.ContainsFunc(f.missing, func(ref manifest.Ref) bool { return !x.sched.Unheld(ref) })
 	chunkBytes := facts{x}.Slice(f.missing[0]).ChunkBytes
 	excused := f.patience.waitsForCap(x.cfg.Patience/patienceTicks, x.sched.DownloadCap, chunkBytes)
 	exhausted := !excused && f.patience.tick() && !x.tryRelay(f)

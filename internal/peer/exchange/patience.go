@@ -190,11 +190,13 @@ func (p *patience) tick() (exhausted bool) {
 
 // extendDeadlines reports progress on a slice to the fetches that wait for it. Pulls and copies are queued behind every fetch
 // that is at least as urgent, so that progress counts for them too. For a chat, only progress on its own slices counts.
+// A pull whose slices nobody has is in no queue, and waits only while the rest of its own model comes.
 func (x *Exchange) extendDeadlines(ref manifest.Ref, news func(*patience)) {
 	for _, f := range x.waiting[ref] {
 		news(&f.patience)
 		for behind := range x.queued {
-			if behind.class >= f.class {
+			isOwnModel := behind.unheld && behind.class == f.class && behind.model == ref.Model
+			if isOwnModel || (behind.class >= f.class && !behind.unheld) {
 				news(&behind.patience)
 			}
 		}

@@ -176,3 +176,23 @@ func TestARelayIsTriedOnceAndOnlyIfTheWholeNodeHasHadNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAPullWithNoSourceWaitsOnlyForItsOwnModel(t *testing.T) {
+	for name, tc := range map[string]struct {
+		moving wire.Class
+		model  manifest.ModelID
+		waits  bool
+	}{
+		"a chat":               {wire.ClassDemand, 1, false},
+		"another model's pull": {wire.ClassPrefetch, 2, false},
+		"its other batches":    {wire.ClassPrefetch, 1, true},
+	} {
+		stuck := &fetch{class: wire.ClassPrefetch, unheld: true, model: 1}
+		ref := manifest.Ref{Model: tc.model}
+		x := &Exchange{waiting: map[manifest.Ref][]*fetch{ref: {{class: tc.moving}}}, queued: map[*fetch]bool{stuck: true}}
+		ticks := ticksUntilExhausted(&stuck.patience, func() { x.extendDeadlines(ref, (*patience).chunkCame) })
+		if waits := ticks > patienceTicks+1; waits != tc.waits {
+			t.Errorf("beside %s it waited %d ticks", name, ticks)
+		}
+	}
+}

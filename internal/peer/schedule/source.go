@@ -73,6 +73,8 @@ type source struct {
 	penalizedAt instant
 	// backoffUntil is the time before which the source is asked only as a last resort.
 	backoffUntil instant
+	// lacks has the models that a seed has refused. It is nil until there is one.
+	lacks map[*model]lack
 
 	// supply is the rate that the last plan expected of the source. It falls while the source is silent.
 	supply float64
@@ -276,10 +278,13 @@ func (n *neighbour) penalizeSeverely(now instant) {
 // inBackoff reports whether a source must not be asked for a want just now. Even a last resort waits StalledS after
 // the source's latest failure. Otherwise a source that refuses at once would be asked again before any other had a chance.
 func (d *downloader) inBackoff(n *neighbour, w *want) bool {
-	if d.now >= n.backoffUntil {
-		return false
+	holdsBack := func(until, failedAt instant) bool {
+		return d.now < until && (!w.lastResort || d.now.since(failedAt) < d.StalledS)
 	}
-	return !w.lastResort || d.now.since(n.penalizedAt) < d.StalledS
+	if n.lacks != nil && holdsBack(n.lacks[w.model].backoffUntil, n.lacks[w.model].refusedAt) {
+		return true
+	}
+	return holdsBack(n.backoffUntil, n.penalizedAt)
 }
 
 // refused handles a source's answer that some chunks will not come. A busy origin is only slowed down, and any other source is penalized.
@@ -306,7 +311,9 @@ func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
 			return
 		}
 	}
-	if n.receivedChunks == 0 {
+	if n.kind == seedSource {
+		n.noteLack(d.now, w.model)
+	} else if n.receivedChunks == 0 {
 		// The source has never delivered, so the rate that was expected of it was only what it had advertised.
 		n.measuredBytes = 0
 		n.measuredS = 0
