@@ -34,10 +34,13 @@ func (d disk) toDownload(m *manifest.Manifest, indexes []int) []int {
 
 // roomFor returns how many bytes of the given slices the chatter could hold. The slices that it can share with
 // the same owner's donor count towards its cap, but need no free space on the disk.
-func (d disk) roomFor(m *manifest.Manifest, indexes []int) int64 {
+func (d disk) roomFor(m *manifest.Manifest, indexes []int) int64 { return d.roomWith(m, indexes, nil) }
+
+// roomWith is like roomFor, but includes the room of some reserved slices, whether or not those have been stored yet.
+func (d disk) roomWith(m *manifest.Manifest, indexes []int, reserved map[manifest.Hash]int) int64 {
 	adoptableBytes := bytesOf(m, d.missing(m, indexes)) - bytesOf(m, d.toDownload(m, indexes))
 	_, capBytes := d.store.Room.Usage()
-	roomBytes := d.store.Room.CapacityFor(m.Contains)
+	roomBytes := d.store.Room.CapacityFor(func(h manifest.Hash) bool { return m.Contains(h) || reserved[h] > 0 })
 	return roomBytes + min(adoptableBytes, capBytes-roomBytes)
 }
 
@@ -56,8 +59,12 @@ func (d disk) fitsBeside(m *manifest.Manifest, others map[manifest.Hash]int) boo
 // claims them until release is called, so that only a chat that has no other room evicts one, and none if it is kept.
 func (d disk) reserve(m *manifest.Manifest, indexes []int) (release func(), err error) {
 	need := bytesOf(m, indexes)
-	othersBytes, unreserve := d.room.Reserve(m, need)
-	room := d.roomFor(m, indexes) - othersBytes
+	others, unreserve := d.room.Reserve(m, indexes)
+	var othersBytes int64
+	for _, bytes := range others {
+		othersBytes += int64(bytes)
+	}
+	room := d.roomWith(m, indexes, others) - othersBytes
 	needsNoFreeSpace := !slices.ContainsFunc(indexes, func(i int) bool {
 		return !d.store.Has(m.Slice(i).Hash) || d.store.Imports.Linked(m.Slice(i).Hash)
 	})

@@ -3,6 +3,8 @@ package pager
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,8 +53,9 @@ type Room struct {
 }
 
 type reservation struct {
-	model *manifest.Manifest
-	bytes int64
+	model   *manifest.Manifest
+	indexes []int
+	bytes   int64
 }
 
 // NewRoom returns the Room of a store. All of a node's Pagers share one.
@@ -219,14 +222,26 @@ func (r *Room) AwaitQuiet(ctx context.Context) bool {
 	return true
 }
 
-// Reserve records that a pull will keep some bytes of a model in the store, until release is called. It returns how many
-// the pulls of other models have reserved.
-func (r *Room) Reserve(model *manifest.Manifest, bytes int64) (othersBytes int64, release func()) {
-	own := &reservation{model, bytes}
+// Reserve records that a pull will keep some slices of a model in the store, until release is called. It returns the size of each slice
+// that other pulls have reserved, and that the model lacks. Those do not change as the pulls go on.
+func (r *Room) Reserve(model *manifest.Manifest, indexes []int) (others map[manifest.Hash]int, release func()) {
+	own := &reservation{model: model, indexes: indexes}
+	for _, i := range indexes {
+		own.bytes += int64(model.SliceBytes(i))
+	}
 	r.mu.Lock()
+	pulls := slices.Collect(maps.Keys(r.pulls))
 	r.pulls[own] = true
 	r.mu.Unlock()
-	return r.reservedBytes(model.ID()), r.releaser(func() { delete(r.pulls, own) })
+	others = make(map[manifest.Hash]int)
+	for _, pull := range pulls {
+		for _, i := range pull.indexes {
+			if slice := pull.model.Slice(i); !model.Contains(slice.Hash) {
+				others[slice.Hash] = slice.Bytes
+			}
+		}
+	}
+	return others, r.releaser(func() { delete(r.pulls, own) })
 }
 
 // reservedBytes returns how much the pulls of all models but one have reserved, apart from what they have stored of kept versions.
