@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
@@ -19,8 +20,8 @@ func newExportCommand(env *environment) *cobra.Command {
 		Use:   "export MODEL FILE",
 		Short: "Write a model's GGUF file, for use with other programs",
 		Long: `Export writes an exact copy of the GGUF file that was published, downloading whatever this machine lacks. It
-overwrites FILE, unless another model has been imported or published from it. A model that was published in
-several parts is written as FILE-00001-of-0000N.gguf and so on, and FILE itself must then not exist.
+overwrites FILE, unless that is another model or version, which you must delete first. A model that was published
+in several parts is written as FILE-00001-of-0000N.gguf and so on, and FILE itself must then not exist.
 
 The weights are then on your disk twice. With --move they leave the cache as they are written, so little free
 space is needed, and Kestrel goes on chatting and uploading from FILE, which must be a new name. If a move is
@@ -32,6 +33,14 @@ interrupted, keep FILE and run the same command again.`,
 			if writesTo(env.stdout, args[1]) || writesTo(env.stderr, args[1]) {
 				return fmt.Errorf("%s is where this command prints its messages; give the name of the file to write, such as model.gguf", args[1])
 			}
+			path := args[1]
+			err := chatter.CheckNamesFile(path)
+			if !move { // A move writes through a link.
+				path, err = chatter.ExportPath(path)
+			}
+			if err != nil {
+				return err
+			}
 			ctx := cmd.Context()
 			return withChatter(ctx, env, func(c control.Chatter) error {
 				stop := progress.NewLine(env.stderr).Work(ctx, "exporting", c.Progress)
@@ -39,7 +48,7 @@ interrupted, keep FILE and run the same command again.`,
 				if move {
 					export = c.Move
 				}
-				exported, err := export(ctx, args[0], args[1])
+				exported, err := export(ctx, args[0], path)
 				stop()
 				if err != nil {
 					return err

@@ -207,12 +207,14 @@ func (im *Imports) saveTable(table *linkTable, tail []byte) error {
 	return nil
 }
 
-// readsAnyOf returns a function that reports whether a table reads from one of some files. Its caller must hold Store.mu.
+// readsAnyOf returns a function that reports whether a table reads from one of some files. Its caller must hold Store.mu. If their
+// drive does not answer, it goes by their paths.
 func readsAnyOf(paths []string) func(*linkTable) bool {
-	var files []fs.FileInfo
-	for _, path := range paths {
-		if info, err := os.Stat(path); err == nil {
-			files = append(files, info)
+	var drive userDrive
+	files := drive.statAll(paths)
+	if slices.Contains(files, nil) && drive.Stalled() {
+		return func(t *linkTable) bool {
+			return slices.ContainsFunc(t.Paths, func(path string) bool { return slices.Contains(paths, path) })
 		}
 	}
 	isAmongFiles := func(seen fs.FileInfo) bool {

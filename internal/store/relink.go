@@ -308,6 +308,28 @@ func (im *Imports) ImportedFrom(path string) (held []manifest.Hash, imported boo
 	return held, imported
 }
 
+// IsImportOf reports whether a file is among those from which all of a version's weights have been imported, and none of those has
+// been written since. It may have rotted, or have another header.
+func (im *Imports) IsImportOf(path string, m *manifest.Manifest) bool {
+	readsFile := readsAnyOf([]string{path})
+	im.store.mu.Lock()
+	defer im.store.mu.Unlock()
+	if !slices.ContainsFunc(im.tables, readsFile) {
+		return false
+	}
+	tables := slices.DeleteFunc(slices.Clone(im.tables), func(t *linkTable) bool { return !t.Inline && !readsFile(t) })
+	for i := range m.Len() {
+		hasSlice := func(t *linkTable) bool {
+			link := t.byHash[m.Slice(i).Hash]
+			return link != nil && link.untouched()
+		}
+		if !slices.ContainsFunc(tables, hasSlice) {
+			return false
+		}
+	}
+	return true
+}
+
 // AwaitsUnfinished reports whether the store lacks slices that were imported from a path with LinkUnfinished.
 func (im *Imports) AwaitsUnfinished(path string) bool {
 	s := im.store

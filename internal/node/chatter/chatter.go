@@ -96,7 +96,7 @@ func New(ctx context.Context, cfg Config) *Chatter {
 	c.models.log = cfg.Log
 	c.destinations.cfg = &c.cfg
 	c.models.ramBytes = MemoryBytes()
-	settleExports(cfg.DataDir, cfg.Log)
+	c.destinations.settleExports(cfg.DataDir, cfg.Log)
 	c.clearStaleRemovals()
 	c.owned = newOwnedModels(&c.cfg)
 	c.resolver = resolver{

@@ -1,13 +1,18 @@
 package chatter
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
@@ -75,6 +80,48 @@ func (d *destinations) check(m *manifest.Manifest, named string, paths []string)
 		overImport = overImport || imported
 	}
 	return overImport, nil
+}
+
+// checkContents returns an error if an export would replace a file that may be a model, and is not known to be this version. It may
+// read all of the file.
+func (d *destinations) checkContents(ctx context.Context, m *manifest.Manifest, paths []string) error {
+	for part, path := range paths {
+		isReplaceable := !mayBeModel(path) || d.cfg.Store.Imports.IsImportOf(path, m) ||
+			slices.Equal(d.cfg.PublishedFrom(path), []manifest.Hash{m.Hash()}) || isPartOf(ctx, m, paths, part)
+		if !isReplaceable {
+			return cmp.Or(context.Cause(ctx), errOtherModel(path))
+		}
+	}
+	return nil
+}
+
+// ExportPath returns the path of the file that a user means an export to write. That is the target of a symbolic link, which need not exist.
+func ExportPath(path string) (string, error) {
+	const maxLinks = 40
+	for range maxLinks {
+		if err := CheckNamesFile(path); err != nil {
+			return "", err
+		}
+		target, err := gguf.OnDrive(path, os.Readlink)
+		if errors.Is(err, ctxtime.ErrStalled) {
+			return "", err
+		} else if err != nil {
+			return path, nil //nolint:nilerr // It is no link. The export reports any other fault.
+		}
+		if dir, _ := filepath.Split(path); !filepath.IsAbs(target) {
+			target = dir + target // Joining them would remove ".." by text alone.
+		}
+		path = target
+	}
+	return "", fmt.Errorf("the symbolic link %s leads in a circle", path)
+}
+
+// CheckNamesFile returns an error if a path can only be a folder's.
+func CheckNamesFile(path string) error {
+	if _, name := filepath.Split(path); name == "" || name == "." || name == ".." {
+		return fmt.Errorf("%s is not a plain file; give the name of the file to write, such as model.gguf", path)
+	}
+	return nil
 }
 
 func checkPlainFiles(paths []string) error {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -42,10 +43,8 @@ func TestAnExportKeepsItsNameWhileItDownloads(t *testing.T) {
 			u := newUser(t, nodetest.New(t), node.Config{})
 			_, otherFile := u.publishOther("other", 1)
 			u.pull("other")
-			dir, path := copyInto(t, "models", otherFile)
-			if rival == "move" {
-				must(0, os.Remove(path))(t)
-			}
+			dir := t.TempDir()
+			path := filepath.Join(dir, "mine.gguf")
 			u.swarm.Seed.SetPaused("the download takes a while")
 			exported := make(chan error, 1)
 			go func() {
@@ -61,6 +60,7 @@ func TestAnExportKeepsItsNameWhileItDownloads(t *testing.T) {
 				<-exported
 				return
 			}
+			must(0, os.WriteFile(path, must(os.ReadFile(otherFile))(t), 0o600))(t)
 			must(u.Import(t.Context(), "other", path))(t)
 			u.swarm.Seed.SetPaused("")
 			if err := <-exported; err == nil || !strings.Contains(err.Error(), "has been imported") {
@@ -80,5 +80,72 @@ func TestAnExportReplacesNoFileThatCameAfterItsStart(t *testing.T) {
 	})
 	if now := string(must(os.ReadFile(path))(t)); err == nil || now != theirs {
 		t.Errorf("the export gave %v, and left %q", err, now)
+	}
+}
+
+func TestAnExportReplacesNoModelButItsOwn(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	own := must(os.ReadFile(s.File))(t)
+	tuned := bytes.Clone(own)
+	tuned[len(tuned)-100] ^= 1
+	for name, c := range map[string]struct {
+		old      []byte
+		replaced bool
+	}{
+		"a fine-tune of the same size and header": {tuned, false},
+		"a shorter model":                         {own[:len(own)/2], false},
+		"an unfinished move":                      {append(make([]byte, 100), tuned[100:]...), false},
+		"this very version":                       {own, true},
+		"no model":                                {[]byte("some notes"), true},
+		"an empty file":                           {nil, true},
+	} {
+		for way, export := range map[string]func(path string) (chatter.Exported, error){
+			"directly": func(path string) (chatter.Exported, error) { return u.Export(t.Context(), u.model, path) },
+			"from a service that cannot see the folder": func(path string) (chatter.Exported, error) {
+				return chatter.ReceiveExport(path, func(sink chatter.ExportSink) (chatter.Exported, error) {
+					must(0, sink.Begin([]string{path}))(t)
+					return chatter.Exported{}, sink.Write(chatter.ExportPiece{Data: own})
+				})
+			},
+		} {
+			path := filepath.Join(t.TempDir(), "model.gguf")
+			must(0, os.WriteFile(path, c.old, 0o600))(t)
+			want := c.old
+			if c.replaced {
+				want = own
+			}
+			if _, err := export(path); (err == nil) != c.replaced || !bytes.Equal(must(os.ReadFile(path))(t), want) {
+				t.Errorf("an export %s over %s gave %v, or left the wrong bytes", way, name, err)
+			}
+		}
+	}
+}
+
+func TestAnOldImportExcusesNoExportOverWhatHasTakenItsName(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, nodetest.New(t), node.Config{})
+	_, other := u.publishOther("other", 1)
+	_, path := copyInto(t, "models", u.swarm.File)
+	must(u.Import(t.Context(), u.model, path))(t)
+	must(0, os.WriteFile(path+".new", must(os.ReadFile(other))(t), 0o600))(t)
+	must(0, os.Chtimes(path+".new", time.Time{}, time.Now().Add(time.Minute)))(t)
+	must(0, os.Rename(path+".new", path))(t)
+	if _, err := u.Export(t.Context(), u.model, path); err == nil {
+		t.Error("the other model's file was replaced")
+	}
+}
+
+func TestAnExportGoesToALinksTargetAndToNoFolder(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must(0, os.Symlink("drive/model.gguf", filepath.Join(dir, "link")))(t)
+	must(0, os.Symlink("circle", filepath.Join(dir, "circle")))(t)
+	for name, want := range map[string]string{"plain": "plain", "link": "drive/model.gguf", "new/": "", "new/.": "", "circle": ""} {
+		got, err := chatter.ExportPath(dir + "/" + name)
+		if (err != nil) != (want == "") || (err == nil && got != dir+"/"+want) {
+			t.Errorf("%s gave %q and %v", name, got, err)
+		}
 	}
 }

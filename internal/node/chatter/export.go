@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -32,8 +33,38 @@ type Exported struct {
 // cache need not have room for the whole model. A model in several parts gets the numbered names that llama.cpp looks
 // for. No file gets its final name until all the files are complete.
 func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, error) {
+	return c.onUsersDrive(ctx, func(ctx context.Context) (Exported, error) { return c.export(ctx, model, path) })
+}
+
+// cancelPatience is how long an export that has been cancelled may take to end, before its drive is given up.
+const cancelPatience = 5 * time.Second
+
+// onUsersDrive calls write, which may wait for a drive that does not answer. Nothing can interrupt that, so once ctx has ended or the
+// node has stopped, write is left behind as if it had been killed.
+func (c *Chatter) onUsersDrive(ctx context.Context, write func(context.Context) (Exported, error)) (Exported, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
+	var exported Exported
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		exported, err = write(ctx)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return exported, err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-done:
+		return exported, err
+	case <-time.After(cancelPatience):
+		return Exported{}, fmt.Errorf("%w; the drive is slow or does not answer, so keep any unfinished files there, and run the same command again later", context.Cause(ctx))
+	}
+}
+
+func (c *Chatter) export(ctx context.Context, model, path string) (Exported, error) {
 	m, err := c.resolver.choose(ctx, model)
 	if err != nil {
 		return Exported{}, err
@@ -51,6 +82,12 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 	if _, err := c.destinations.check(m, path, paths); err != nil {
 		return Exported{}, err
 	}
+	record := recordExport(c.cfg.DataDir, paths)
+	defer record.discardUnlessComplete()
+	record.noteReplaced()
+	if err := c.destinations.checkContents(ctx, m, paths); err != nil {
+		return Exported{}, err
+	}
 	to, err := MeasureDestination(path, c.cfg.Store.Dir())
 	if err != nil {
 		return Exported{}, err
@@ -61,8 +98,6 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 	}
 	defer plan.room.release()
 
-	record := recordExport(c.cfg.DataDir, paths)
-	defer record.discardUnlessComplete()
 	files, err := record.create()
 	defer closeAll(files)
 	if err != nil {

@@ -30,7 +30,7 @@ func TestAnInterruptedExportLeavesNoMixtureOfVersionsAndIsFinishedLater(t *testi
 	}
 
 	os.Remove(paths[1])
-	settleExports(dataDir, slog.New(slog.DiscardHandler))
+	new(destinations).settleExports(dataDir, slog.New(slog.DiscardHandler))
 	for _, path := range paths {
 		if data, err := os.ReadFile(path); string(data) != "new" {
 			t.Errorf("after the next start %s has %q, with the error %v", path, data, err)
@@ -55,7 +55,7 @@ func TestAKilledExportIsNotFinishedOverWhatTheUserHasChanged(t *testing.T) {
 		if err := errors.Join(err, os.Rename(record.path, record.path+completeSuffix), change(record, paths[1])); err != nil {
 			t.Fatal(err)
 		}
-		settleExports(dataDir, slog.New(slog.DiscardHandler))
+		new(destinations).settleExports(dataDir, slog.New(slog.DiscardHandler))
 		for _, path := range paths {
 			if data, err := os.ReadFile(path); err != nil || string(data) == "newer" {
 				t.Errorf("when %s, %s has %q (%v)", name, path, data, err)

@@ -11,7 +11,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
@@ -32,7 +34,7 @@ type exportRecord struct {
 	path     string
 	temps    []string
 	complete bool
-	// replaces has the stamp that each final name had when the temporary files were made.
+	// replaces has the stamp that each final name had when the export began.
 	replaces map[string]string
 }
 
@@ -111,11 +113,17 @@ func recordExport(dataDir string, paths []string) *exportRecord {
 	return r
 }
 
-// create makes the temporary files. The caller must close those that it returns, even after an error.
-func (r *exportRecord) create() (files []*os.File, _ error) {
+// noteReplaced records which files have the final names. It is called before they are judged, so that none escapes that.
+func (r *exportRecord) noteReplaced() {
 	r.replaces = make(map[string]string)
 	for _, temp := range r.temps {
 		r.replaces[r.final(temp)] = stampOf(r.final(temp))
+	}
+}
+
+// create makes the temporary files. The caller must close those that it returns, even after an error.
+func (r *exportRecord) create() (files []*os.File, _ error) {
+	for _, temp := range r.temps {
 		f, err := durable.OpenFile(temp, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
 			return files, err
@@ -223,8 +231,13 @@ func (r *exportRecord) discardUnlessComplete() {
 	r.forget()
 }
 
-// settleExports finishes or discards the exports that were killed.
-func settleExports(dataDir string, log *slog.Logger) {
+// settlePatience is how long a start waits for the drives of the exports that were killed.
+const settlePatience = 2 * time.Second
+
+// settleExports finishes or discards the exports that were killed. One whose drive is slow is settled in the background, or else keeps
+// its record for the next start.
+func (d *destinations) settleExports(dataDir string, log *slog.Logger) {
+	var records []*exportRecord
 	entries, _ := durable.ReadDir(filepath.Join(dataDir, exportsDir)) // The folder is missing if nothing was ever exported.
 	for _, entry := range entries {
 		id, complete := strings.CutSuffix(entry.Name(), completeSuffix)
@@ -237,12 +250,32 @@ func settleExports(dataDir string, log *slog.Logger) {
 		if slices.ContainsFunc(r.temps, func(temp string) bool { return !strings.HasSuffix(temp, r.tempSuffix()) }) {
 			continue
 		}
-		if complete && r.disturbed() {
-			log.Warn("an export that was killed is not finished, because its files have changed since; export again, and delete what is left of these", "files", r.temps)
-			r.forget()
-		} else if complete {
-			_ = r.finish() // If this fails, as when the drive is away, the next start tries again.
-		}
-		r.discardUnlessComplete()
+		records = append(records, r)
 	}
+	_, err := ctxtime.Within(new(ctxtime.Guard), settlePatience, func() (struct{}, error) {
+		for _, r := range records {
+			var paths []string
+			for _, temp := range r.temps {
+				paths = append(paths, r.final(temp))
+			}
+			if release, err := d.reserve(paths); err == nil {
+				r.settle(log)
+				release()
+			}
+		}
+		return struct{}{}, nil
+	})
+	if err != nil {
+		log.Warn("the drive of an export that was killed is slow or does not answer, so its temporary files are cleared up later", "records", filepath.Join(dataDir, exportsDir))
+	}
+}
+
+func (r *exportRecord) settle(log *slog.Logger) {
+	if r.complete && r.disturbed() {
+		log.Warn("an export that was killed is not finished, because its files have changed since; export again, and delete what is left of these", "files", r.temps)
+		r.forget()
+	} else if r.complete {
+		_ = r.finish() // If this fails, as when the drive is away, the next start tries again.
+	}
+	r.discardUnlessComplete()
 }

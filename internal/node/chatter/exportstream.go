@@ -56,6 +56,9 @@ func (c *Chatter) StreamExport(ctx context.Context, model string, to Destination
 	if overImport {
 		return Exported{}, fmt.Errorf("the kestrel that is running on this data folder reads the model from %s, and cannot replace that; export to another name", paths[0])
 	}
+	if err := c.destinations.checkContents(ctx, m, paths); err != nil {
+		return Exported{}, err
+	}
 	plan, err := c.planExport(ctx, m, to)
 	if err != nil {
 		return Exported{}, err
@@ -96,6 +99,12 @@ func ReceiveExport(path string, stream func(ExportSink) (Exported, error)) (Expo
 	if err != nil {
 		return Exported{}, err
 	}
+	// The chatter may have been unable to see the files.
+	for i, temp := range sink.record.temps {
+		if old := sink.record.final(temp); mayBeModel(old) && !haveSameBytes(sink.files[i], old) {
+			return Exported{}, errOtherModel(old)
+		}
+	}
 	return exported, sink.record.commit(sink.files)
 }
 
@@ -122,6 +131,7 @@ func (s *fileSink) Begin(paths []string) (err error) {
 	}
 	// The chatter could not settle a record of these files, so the record's folder is one that does not exist.
 	s.record = newExportRecord(filepath.Join(filepath.Dir(paths[0]), exportsDir+".none", receivingID), paths)
+	s.record.noteReplaced()
 	s.files, err = s.record.create()
 	s.record.temps = s.record.temps[:len(s.files)] // After a failure, the others are not this export's to delete.
 	return err
