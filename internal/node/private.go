@@ -155,6 +155,9 @@ func MayBePrivate(dir string) bool {
 // private slices. It records that on the disk, before the chatter can fetch anything. The caller must have locked dir.
 func settlePrivacy(dir string, asked bool) (private bool, err error) {
 	path := filepath.Join(dir, PrivateFile)
+	if err := hideUnmarkedChats(dir); err != nil {
+		return false, err
+	}
 	if !reviveMarks(dir) {
 		return true, nil
 	}
