@@ -53,6 +53,9 @@ the file also counts as one of the swarm's copies, until it changes.`,
 				if m.LocalSlices < m.Slices {
 					env.note("The file lacks some of the model. `kestrel pull --all %s` downloads the rest.", m.Ref())
 				}
+				if projector := m.Facts.Projector; projector != "" {
+					env.note("To see pictures offline, the model also needs `kestrel pull --all %s`.", projector)
+				}
 				if !copies {
 					env.note("Kestrel now reads from %s, so leave it in place.", args[1])
 				}

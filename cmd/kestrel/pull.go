@@ -47,9 +47,6 @@ then on. If an earlier version has been released, ask for the new one as MODEL@s
 				}
 				stop := progress.NewLine(env.stderr).Follow(ctx, c.Progress)
 				m, err := c.Pull(ctx, args[0], all)
-				if err == nil && all && m.Facts.Projector != "" {
-					_, err = c.Pull(ctx, m.Facts.Projector, all)
-				}
 				stop()
 				if err != nil {
 					return err

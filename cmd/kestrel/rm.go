@@ -16,8 +16,9 @@ func newRmCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rm MODEL | --withdrawn",
 		Short: "Delete the weights that your chats with a model have fetched",
-		Long: `Rm deletes a model's weights from your cache. Copies that you keep as a donor stay, and so does a file that
-you imported, although neither your chats nor your donor will use that file any more.
+		Long: `Rm deletes a model's weights from your cache, with its projector unless another version needs that. Copies
+that you keep as a donor stay, and so does a file that you imported, although neither your chats nor your
+donor will use that file any more. MODEL@VERSION also reaches a kept model of a swarm that you have left.
 
 Removing a replaced version keeps the weights that the current version shares with it. If that is
 most of them, rm also downloads the current version's header. If nothing else differs, you can still chat

@@ -12,9 +12,13 @@ import (
 // A proof is a manifest together with a signed catalogue that lists it, in the form of a spare file. It names its swarm, needs no
 // secrecy and cannot be forged, so it may be kept on any drive, from where a library that has lost the version takes it back.
 
-// Proof returns the proof of a version, or nil if the Store lacks that version. That of a disowned one has no catalogue, and so
+// Proofs makes the proofs of a Store's versions, and takes them back.
+type Proofs struct{ Store *Store }
+
+// Of returns the proof of a version, or nil if the Store lacks that version. That of a disowned one has no catalogue, and so
 // proves nothing: a library that has forgotten the theft must not take it back.
-func (l *Store) Proof(h manifest.Hash) []byte {
+func (p Proofs) Of(h manifest.Hash) []byte {
+	l := p.Store
 	s := l.current.Load()
 	if at := slices.IndexFunc(s.retired, func(r Retired) bool { return r.Hash() == h }); at >= 0 {
 		r := s.retired[at]
@@ -40,7 +44,8 @@ func ManifestIn(proof []byte) (*manifest.Manifest, error) {
 
 // Restore adds the version in a proof, and takes its catalogue if that is newer. It ignores a proof that is damaged, or another swarm's.
 // What cannot be saved is used from memory.
-func (l *Store) Restore(proof []byte) {
+func (p Proofs) Restore(proof []byte) {
+	l := p.Store
 	var record retirement
 	_ = json.Unmarshal(proof, &record) // A damaged proof fails the checks below.
 	m, parseErr := manifest.Parse(record.Raw, record.Manifest)

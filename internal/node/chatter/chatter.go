@@ -90,7 +90,7 @@ type Chatter struct {
 // The caller must run RunHousekeeping, and call CloseEngines after ctx has ended.
 func New(ctx context.Context, cfg Config) *Chatter {
 	c := &Chatter{cfg: cfg, ctx: ctx, disk: disk{cfg.Store, pager.NewRoom(cfg.Store)}}
-	c.keeper = &keeper{record: KeptRecord(cfg.DataDir), store: cfg.Store, metadata: cfg.Metadata}
+	c.keeper = &keeper{record: KeptRecord(cfg.DataDir), store: cfg.Store, proofs: metadata.Proofs{Store: cfg.Metadata}}
 	c.keeper.mend()
 	c.models.keepAlive = cfg.Llama.KeepAlive.Or(-1)
 	c.models.log = cfg.Log

@@ -33,15 +33,19 @@ type Exported struct {
 // cache need not have room for the whole model. A model in several parts gets the numbered names that llama.cpp looks
 // for. No file gets its final name until all the files are complete.
 func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, error) {
-	return c.onUsersDrive(ctx, func(ctx context.Context) (Exported, error) { return c.export(ctx, model, path) })
+	e := exporter{c}
+	return e.onUsersDrive(ctx, func(ctx context.Context) (Exported, error) { return e.export(ctx, model, path) })
 }
+
+// An exporter writes a chatter's models to its user's files.
+type exporter struct{ *Chatter }
 
 // cancelPatience is how long an export that has been cancelled may take to end, before its drive is given up.
 const cancelPatience = 5 * time.Second
 
 // onUsersDrive calls write, which may wait for a drive that does not answer. Nothing can interrupt that, so once ctx has ended or the
 // node has stopped, write is left behind as if it had been killed.
-func (c *Chatter) onUsersDrive(ctx context.Context, write func(context.Context) (Exported, error)) (Exported, error) {
+func (c exporter) onUsersDrive(ctx context.Context, write func(context.Context) (Exported, error)) (Exported, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
 	var exported Exported
@@ -64,7 +68,7 @@ func (c *Chatter) onUsersDrive(ctx context.Context, write func(context.Context) 
 	}
 }
 
-func (c *Chatter) export(ctx context.Context, model, path string) (Exported, error) {
+func (c exporter) export(ctx context.Context, model, path string) (Exported, error) {
 	m, err := c.resolver.choose(ctx, model)
 	if err != nil {
 		return Exported{}, err
@@ -140,7 +144,7 @@ func (c *Chatter) writeModel(ctx context.Context, m *manifest.Manifest, plan exp
 
 // commitOverImport gives an export's files their final names, and imports them in place of the files that had those.
 // The new list of slices is saved first, so that a kill at any moment leaves a list that fits the files.
-func (c *Chatter) commitOverImport(ctx context.Context, m *manifest.Manifest, record *exportRecord, files []*os.File) error {
+func (c exporter) commitOverImport(ctx context.Context, m *manifest.Manifest, record *exportRecord, files []*os.File) error {
 	links := make([]store.Link, m.Len())
 	err := c.fetcher.inBatches(ctx, m, allSlices(m), math.MaxInt64, func(_ context.Context, batch []int) error {
 		for _, i := range batch {

@@ -177,7 +177,7 @@ func (i *idler) addWhole(m *manifest.Manifest) error {
 		return err
 	}
 	c.markOwned(m)
-	if err := c.keepIdly(m); err != nil {
+	if err := i.keepIdly(m); err != nil {
 		return err
 	}
 	i.change(func(i *idler) {

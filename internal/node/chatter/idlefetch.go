@@ -3,6 +3,7 @@ package chatter
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -82,17 +84,17 @@ func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
 		changed := c.cfg.Metadata.Changed()
 		catalog := c.cfg.Metadata.Catalog()
 		entry, listed := catalog.Model(id)
-		if listed && c.finishWhole(ctx, catalog.ManifestKey(entry), id) {
+		if listed && i.finishWhole(ctx, catalog.ManifestKey(entry), id) {
 			c.cfg.Log.Info("the whole model is on this machine", "model", entry.Name)
 			break
 		}
 		if !listed && catalog.Version > 0 {
 			all := c.cfg.Metadata.All()
 			at := slices.IndexFunc(all, func(m *manifest.Manifest) bool { return m.ID() == id })
-			if at < 0 || (c.ownIdly(ctx, all[at]) == nil && len(c.disk.missing(all[at], allSlices(all[at]))) == 0) {
+			if at < 0 || (i.ownIdly(ctx, all[at]) == nil && len(c.disk.missing(all[at], allSlices(all[at]))) == 0) {
 				break
 			}
-			if next := c.successor(ctx, all[at]); next != nil {
+			if next := i.successor(ctx, all[at]); next != nil {
 				c.markOwned(next)
 				i.edit(func(i *idler) { i.goals.follow(id, next.ID()) })
 				id = next.ID()
@@ -114,9 +116,10 @@ func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
 }
 
 // successor returns the listed version of a retired model, if most of its weights are the same. A user who has asked for
-// the one has not agreed to download different weights.
-func (c *Chatter) successor(ctx context.Context, old *manifest.Manifest) *manifest.Manifest {
-	if _, replaced := c.cfg.Metadata.Catalog().Named(old.Name()); !replaced {
+// the one has not agreed to download different weights. Nor has a private one agreed to show the new version's sources which it has.
+func (i *idler) successor(ctx context.Context, old *manifest.Manifest) *manifest.Manifest {
+	c := i.chatter
+	if _, replaced := c.cfg.Metadata.Catalog().Named(old.Name()); !replaced || c.cfg.Private {
 		return nil
 	}
 	next, err := c.resolver.listedManifest(ctx, old.Name())
@@ -148,20 +151,34 @@ func (c *Chatter) retiredReason(m *manifest.Manifest) string {
 }
 
 // finishWhole tries once to fetch the rest of a model, and reports whether all of it has then been verified on the disk.
-func (c *Chatter) finishWhole(ctx context.Context, key string, id manifest.ModelID) bool {
+func (i *idler) finishWhole(ctx context.Context, key string, id manifest.ModelID) bool {
+	c := i.chatter
 	m, err := c.resolver.listedManifest(ctx, key)
 	if err != nil || m.ID() != id {
 		return false
 	}
-	// The goal may come from an earlier Kestrel, or from the version that this one has replaced.
-	if c.keepIdly(m) != nil {
-		return false
+	parts, err := c.resolver.partsOf(ctx, m)
+	// A projector that the swarm no longer has is not waited for.
+	complete := err == nil || errors.Is(err, trackerclient.ErrUnknownModel)
+	for _, part := range slices.Backward(parts) { // A model that is shown as complete then has its projector too.
+		if part != m {
+			c.markOwned(part)
+		}
+		// The goal may come from an earlier Kestrel, or from the version that this one has replaced.
+		if i.keepIdly(part) != nil {
+			complete = false
+			continue
+		}
+		c.fetcher.fetchIdly(ctx, part, c.fetcher.byPopularity(ctx, part))
+		complete = i.ownIdly(ctx, part) == nil && len(c.disk.missing(part, allSlices(part))) == 0 && complete
 	}
+	return complete && !slices.ContainsFunc(parts, func(part *manifest.Manifest) bool { return !i.isSafe(ctx, part) })
+}
+
+// isSafe syncs and reads all of a version, and reports whether it is intact on the disk.
+func (i *idler) isSafe(ctx context.Context, m *manifest.Manifest) bool {
+	c := i.chatter
 	all := allSlices(m)
-	c.fetcher.fetchIdly(ctx, m, c.fetcher.byPopularity(ctx, m))
-	if c.ownIdly(ctx, m) != nil || len(c.disk.missing(m, all)) > 0 {
-		return false
-	}
 	if c.cfg.Store.Save(ctx, m.HashesOf(all)) != nil || c.disk.verify(ctx, m, all) != nil {
 		return false
 	}
@@ -170,7 +187,8 @@ func (c *Chatter) finishWhole(ctx context.Context, key string, id manifest.Model
 
 // keepIdly keeps a version that is to be fetched in the background, if the rest of it fits. It leaves alone one that is all imported
 // and has no room for a copy.
-func (c *Chatter) keepIdly(m *manifest.Manifest) error {
+func (i *idler) keepIdly(m *manifest.Manifest) error {
+	c := i.chatter
 	missingBytes := bytesOf(m, c.disk.missing(m, allSlices(m)))
 	staysImported := c.disk.allImported(m) && !c.cfg.Store.Room.Fits(bytesOf(m, c.disk.linked(m)))
 	switch {
@@ -192,12 +210,13 @@ func (d disk) toOwnIdly(m *manifest.Manifest) []int {
 }
 
 // ownIdly copies a version's slices out of any imported files, for as long as that evicts nothing.
-func (c *Chatter) ownIdly(ctx context.Context, m *manifest.Manifest) error {
-	for _, i := range c.disk.toOwnIdly(m) {
-		if ctx.Err() != nil || !c.cfg.Store.Room.Fits(int64(m.SliceBytes(i))) {
+func (i *idler) ownIdly(ctx context.Context, m *manifest.Manifest) error {
+	c := i.chatter
+	for _, n := range c.disk.toOwnIdly(m) {
+		if ctx.Err() != nil || !c.cfg.Store.Room.Fits(int64(m.SliceBytes(n))) {
 			return cmp.Or(context.Cause(ctx), store.ErrFull)
 		}
-		if err := c.disk.own(m.Slice(i)); err != nil {
+		if err := c.disk.own(m.Slice(n)); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -16,9 +17,9 @@ import (
 
 // A keeper keeps the store, the library and the KeptRecord in agreement on the kept versions. It is safe for concurrent use.
 type keeper struct {
-	record   KeptRecord
-	store    *store.Store
-	metadata *metadata.Store
+	record KeptRecord
+	store  *store.Store
+	proofs metadata.Proofs
 
 	// mu is held while the record changes.
 	mu sync.Mutex
@@ -28,7 +29,7 @@ type keeper struct {
 func (k *keeper) keep(m *manifest.Manifest) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	contents := k.metadata.Proof(m.Hash())
+	contents := k.proofs.Of(m.Hash())
 	if contents == nil { // The operator has just cancelled the version.
 		contents = m.Raw()
 	}
@@ -50,6 +51,14 @@ func (k *keeper) stopKeeping(m *manifest.Manifest) error {
 	return nil
 }
 
+// matching returns the kept versions, of any swarm, that match NAME or NAME@VERSION.
+func (k *keeper) matching(model string) []*manifest.Manifest {
+	name, version, namesOne := strings.Cut(model, "@")
+	return slices.DeleteFunc(slices.Clone(k.store.Cache.Kept()), func(m *manifest.Manifest) bool {
+		return m.Name() != name || (namesOne && !inventory.IsVersion(m.Hash(), version))
+	})
+}
+
 // mend gives the library the kept versions that it has lost, and then writes again each file of the record that is lost, damaged or
 // older than the library. What fails is tried again next time.
 func (k *keeper) mend() {
@@ -57,10 +66,10 @@ func (k *keeper) mend() {
 	defer k.mu.Unlock()
 	for _, m := range k.store.Cache.Kept() {
 		_, recorded := k.record.contents(k.store.Dir(), m.Hash().String())
-		if !bytes.Equal(recorded, k.metadata.Proof(m.Hash())) {
-			k.metadata.Restore(recorded)
+		if !bytes.Equal(recorded, k.proofs.Of(m.Hash())) {
+			k.proofs.Restore(recorded)
 		}
-		proof := k.metadata.Proof(m.Hash())
+		proof := k.proofs.Of(m.Hash())
 		if proof == nil { // The version is another swarm's.
 			proof = recorded
 		}
@@ -79,7 +88,7 @@ func (k *keeper) mend() {
 // keepMending calls mend after each new catalogue, until ctx ends.
 func (k *keeper) keepMending(ctx context.Context) {
 	var mendedVersion uint64
-	for catalog := range k.metadata.Watch(ctx) {
+	for catalog := range k.proofs.Store.Watch(ctx) {
 		if catalog.Version != mendedVersion {
 			mendedVersion = catalog.Version
 			k.mend()

@@ -22,7 +22,7 @@ import (
 //
 // Each kept version of any swarm has two files, named by the hash of its manifest, and either is enough. One lies beside the slices,
 // and outlives the data folder. The other lies in the data folder, and is there while the slices' drive is away. Both hold the
-// version's proof (see metadata.Store.Proof), or in format 2 its bare manifest, or on a full disk nothing.
+// version's proof (see metadata.Proofs), or in format 2 its bare manifest, or on a full disk nothing.
 
 const (
 	// keptDir is the folder of those files within the chatter's.

@@ -29,10 +29,11 @@ const moveStepBytes = 256 << 20
 // If it is interrupted, every slice is in the cache or the files, and a Move to the same path goes on.
 // See journal/moving-out.md.
 func (c *Chatter) Move(ctx context.Context, model, path string) (Exported, error) {
-	return c.onUsersDrive(ctx, func(ctx context.Context) (Exported, error) { return c.move(ctx, model, path) })
+	e := exporter{c}
+	return e.onUsersDrive(ctx, func(ctx context.Context) (Exported, error) { return e.move(ctx, model, path) })
 }
 
-func (c *Chatter) move(ctx context.Context, model, path string) (Exported, error) {
+func (c exporter) move(ctx context.Context, model, path string) (Exported, error) {
 	m, err := c.resolver.choose(ctx, model)
 	if err != nil {
 		return Exported{}, err

@@ -105,8 +105,31 @@ func (i *idler) tryPreload(ctx context.Context, key string) (done bool) {
 	if err != nil || c.cfg.Metadata.Removed(m) {
 		return err == nil
 	}
-	if len(c.disk.missing(m, allSlices(m))) > 0 {
-		c.fetcher.fetchIdly(ctx, m, c.fetcher.byPopularity(ctx, m))
+	parts, err := c.resolver.partsOf(ctx, m)
+	done = err == nil || errors.Is(err, trackerclient.ErrUnknownModel)
+	for _, part := range parts {
+		if len(c.disk.missing(part, allSlices(part))) == 0 {
+			continue
+		}
+		if c.cfg.Private && i.mayShowChats(part) {
+			c.cfg.Log.Warn("a private machine does not preload this version, because its requests could show which weights its chats have used", "model", inventory.FullName(part))
+			return true
+		}
+		c.fetcher.fetchIdly(ctx, part, c.fetcher.byPopularity(ctx, part))
+		done = done && len(c.disk.missing(part, allSlices(part))) == 0
 	}
-	return len(c.disk.missing(m, allSlices(m))) == 0
+	return done
+}
+
+// mayShowChats reports whether chats on this machine could have fetched some of a version's slices. Whoever is asked for the rest
+// would learn which. The answer must not depend on which slices are here, since that too would show them.
+func (i *idler) mayShowChats(m *manifest.Manifest) bool {
+	c := i.chatter
+	if len(c.resolver.versions(inventory.FullName(m))) > 0 {
+		return true
+	}
+	others := slices.DeleteFunc(c.cfg.Metadata.All(), isVersion(m))
+	return slices.ContainsFunc(m.HashesOf(allSlices(m)), func(h manifest.Hash) bool {
+		return inventory.AnyContains(others, h) || c.cfg.Inventory.OfOtherSwarm(h)
+	})
 }

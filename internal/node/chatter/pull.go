@@ -14,7 +14,7 @@ import (
 const pullPasses = 4
 
 // Pull downloads a model before any chat needs it. If all is false, it downloads only the dense weights and the
-// experts that most chats use, and otherwise the version is kept. The model may be staged.
+// experts that most chats use, and otherwise the version is kept, with its projector. The model may be staged.
 // It reads the slices that are here already, and fetches the damaged ones again. It copies those of a kept version out of any
 // imported file, unless they do not fit.
 func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.Model, error) {
@@ -24,13 +24,29 @@ func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.M
 	if err != nil {
 		return inventory.Model{}, err
 	}
+	if err := c.pull(ctx, m, all); err != nil {
+		return inventory.Model{}, err
+	}
+	if all {
+		parts, err := c.resolver.partsOf(ctx, m)
+		for _, part := range parts[1:] {
+			err = cmp.Or(err, c.pull(ctx, part, true))
+		}
+		if err != nil {
+			return inventory.Model{}, fmt.Errorf("%s is on this machine, but cannot see pictures offline: %w", m.Name(), err)
+		}
+	}
+	return c.describe(m), nil
+}
+
+func (c *Chatter) pull(ctx context.Context, m *manifest.Manifest, all bool) error {
 	wanted := allSlices(m)
 	if !all {
 		wanted = c.fetcher.hotSet(ctx, m)
 	}
 	c.disk.lost(m, wanted)
 	if err := c.disk.settleDoubts(ctx, m, wanted); err != nil {
-		return inventory.Model{}, err
+		return err
 	}
 	owned := wanted
 	if !all {
@@ -43,20 +59,20 @@ func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.M
 		release, err = c.disk.reserve(m, owned)
 	}
 	if err != nil {
-		return inventory.Model{}, err
+		return err
 	}
 	defer release()
 	if err := pager.CheckCap(m, c.cfg.Store); err != nil {
-		return inventory.Model{}, err
+		return err
 	}
 	c.markOwned(m)
 	if copiesImports || (all && !c.disk.allImported(m)) {
 		if err := c.keeper.keep(m); err != nil {
-			return inventory.Model{}, err
+			return err
 		}
 	}
 
-	err = c.complete(ctx, m, wanted, func(left []int) error {
+	return c.complete(ctx, m, wanted, func(left []int) error {
 		// Half of the cache is left to chats, since a slice that is on its way cannot be evicted.
 		return c.fetcher.inBatches(ctx, m, left, c.cfg.Store.Room.CapacityBytes()/2, func(ctx context.Context, batch []int) error {
 			if err := c.disk.verify(ctx, m, batch); err != nil {
@@ -75,10 +91,6 @@ func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.M
 			})
 		})
 	})
-	if err != nil {
-		return inventory.Model{}, err
-	}
-	return c.describe(m), nil
 }
 
 // complete calls get for the wanted slices, and again for any that are gone by the time it returns. It returns nil only

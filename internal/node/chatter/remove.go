@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -24,7 +23,7 @@ import (
 // listed version shares with a replaced one.
 func (c *Chatter) Remove(ctx context.Context, model string) (freedBytes int64, err error) {
 	if len(c.resolver.stored(model)) == 0 {
-		strays := c.keptElsewhere(model)
+		strays := c.keeper.matching(model)
 		if len(strays) > 0 && namesVersion(model) {
 			return c.removeStrays(strays)
 		}
@@ -51,14 +50,6 @@ func (c *Chatter) Remove(ctx context.Context, model string) (freedBytes int64, e
 		return c.removeRetired(ctx, removed, append(kept, listed...))
 	}
 	return c.remove(removed, kept)
-}
-
-// keptElsewhere returns the kept versions that match NAME or NAME@VERSION, for a name that this swarm's library lacks.
-func (c *Chatter) keptElsewhere(model string) []*manifest.Manifest {
-	name, version, namesOne := strings.Cut(model, "@")
-	return slices.DeleteFunc(slices.Clone(c.cfg.Store.Cache.Kept()), func(m *manifest.Manifest) bool {
-		return m.Name() != name || (namesOne && !inventory.IsVersion(m.Hash(), version))
-	})
 }
 
 // removeStrays removes kept versions of other swarms, whose folders may be gone.
@@ -242,6 +233,7 @@ func (c *Chatter) clearStaleRemovals() {
 
 // remove deletes the slices that some models have, unless one of the kept models has them too.
 func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, err error) {
+	removed, kept = withProjectors(removed, kept)
 	doomed := make(map[manifest.Hash]bool)
 	for _, m := range removed {
 		for i := range m.Len() {

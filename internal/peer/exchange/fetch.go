@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -119,7 +120,8 @@ func (x *Exchange) tick(f *fetch) {
 		webServers{x}.excuse(f)
 	}
 	f.model = f.missing[0].Model
-	f.unheld = f.userWaits() && !slices.ContainsFunc(f.missing, func(ref manifest.Ref) bool { return !x.sched.Unheld(ref) })
+	holders := schedule.Holders{Of: x.sched}
+	f.unheld = f.userWaits() && !slices.ContainsFunc(f.missing, func(ref manifest.Ref) bool { return !holders.Unheld(ref) })
 	chunkBytes := facts{x}.Slice(f.missing[0]).ChunkBytes
 	excused := f.patience.waitsForCap(x.cfg.Patience/patienceTicks, x.sched.DownloadCap, chunkBytes)
 	exhausted := !excused && f.patience.tick() && !x.tryRelay(f)

@@ -29,9 +29,12 @@ func (n *neighbour) noteLack(now instant, m *model) {
 	n.lacks[m] = l
 }
 
+// Holders says what a Scheduler knows of who has the slices that it wants.
+type Holders struct{ Of *Scheduler }
+
 // Unheld reports whether a wanted slice has been looked up, and nobody is known who could supply it.
-func (s *Scheduler) Unheld(ref manifest.Ref) bool {
-	d := s.download
+func (h Holders) Unheld(ref manifest.Ref) bool {
+	d := h.Of.download
 	w := d.wants.byRef[ref]
 	if w == nil || w.search.lookups == 0 || w.search.reachable > 0 || !w.nearby.Empty() {
 		return false

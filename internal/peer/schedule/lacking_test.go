@@ -10,20 +10,21 @@ import (
 func TestASeedThatLacksOneModelIsStillAskedForOthers(t *testing.T) {
 	l := newLone()
 	d := l.download
+	holders := Holders{l.Scheduler}
 	seed := l.mesh.add(seedSource, 0)
 	seed.peer.ID = wire.PeerID{9}
 	l.byID[seed.peer.ID] = seed
 	ref := manifest.Ref{Index: 1}
 	l.Want(ref, wire.ClassPrefetch)
 	l.Found([]manifest.Ref{ref}, [][]wire.Source{nil})
-	if l.Unheld(ref) {
+	if holders.Unheld(ref) {
 		t.Error("a slice has no source, although the seed has not been asked")
 	}
 
 	lost := d.wants.byRef[ref]
 	d.ask(seed, lost, lost.unasked())
 	l.Receive(seed.peer.ID, &wire.Refuse{Ref: ref, Chunks: lost.all})
-	if !d.inBackoff(seed, lost) || !l.Unheld(ref) {
+	if !d.inBackoff(seed, lost) || !holders.Unheld(ref) {
 		t.Error("the seed still counts for the model that it has refused")
 	}
 	if d.inBackoff(seed, &want{model: new(model)}) {
@@ -31,7 +32,7 @@ func TestASeedThatLacksOneModelIsStillAskedForOthers(t *testing.T) {
 	}
 
 	l.Found([]manifest.Ref{ref}, [][]wire.Source{{{Peer: wire.Peer{ID: wire.PeerID{8}}, Whole: true}}})
-	if l.Unheld(ref) {
+	if holders.Unheld(ref) {
 		t.Error("a slice has no source, although a tracker has named a holder")
 	}
 }
