@@ -20,7 +20,30 @@
 | after the last slice | A kill in between leaves a complete model unprotected, and a chat can evict slices between the last check and the record. |
 | **before the first slice** | An interrupted or cancelled pull stays kept, and `list` says so. It takes only the room of the slices that are there. A pull that is refused, and a copy of a file that matches nothing, record nothing. |
 
-The record is a file named by the manifest's hash, which holds the manifest. The name alone is enough while the library has the manifest, so a full disk or a damaged record loses nothing. The contents are enough while the library cannot be read.
+## What kept means
+
+A kept version's bytes are in files of the store. A slice that is only linked from a user's file [goes with that file](bugs/kept-model-goes-with-an-imported-file.md), so a pull copies it.
+
+| if the copy does not fit | verdict |
+|---|---|
+| fail | `pull --all` is how a user completes a damaged import of a model that is larger than the cache. |
+| record nothing | The slices that the file lacks could be evicted. |
+| **record the version if it has such slices, and do not show it as kept** | What the machine owns is protected, and nothing says that the file may go. |
+
+A kept file that reads wrong is [set aside](bugs/passing-misread-deletes-a-kept-model.md), and not deleted.
+
+## The record
+
+Each version has two files, named by its manifest's hash: one beside the slices, and one in the data folder. Either is enough, and each start mends the other. The name alone is enough while the library has the manifest, so a full disk loses nothing.
+
+| where | verdict |
+|---|---|
+| only in the data folder | This was the first design. [A restore forgot it](bugs/restored-folder-lets-a-chat-evict-a-kept-model.md), while the slices lived on. |
+| only beside the slices | Any file of a store may be lost, and a drive that is away would seem to keep nothing. |
+| **both** | A stale copy errs towards keeping. |
+
+A file holds the manifest and a signed catalogue that lists it, from which [a lost library](bugs/lost-library-strands-a-kept-model.md) takes the version back. The bare manifest would let whoever can write to the drive plant a model.
+The library also takes that catalogue if it is newer, or `rm --withdrawn` would take a listed model for a withdrawn one while offline. It does not take one that conflicts with its own, which would bring back a fork that has ended. A disowned version's files lose their catalogue, so that a restore cannot revive it.
 
 ## The migration
 
@@ -33,5 +56,5 @@ The note is written last, and only if every swarm's library could be read.
 - A chat that lacks room beside kept models fails, where it used to evict. Under a cap it fails at once. On a full disk it first waits 20 s, as before, since slices that the owner's donor has need no disk.
 - A kept old version can block its successor until `rm`.
 - A cached copy of a kept slice is no spare when an imported file has it too, since that file may go.
-- An older build does not know the record, and evicts as before. Nor is a model that it pulls into a migrated folder kept. The folder's format was not raised for that, since it would forbid going back at all.
+- Older builds refuse the folder, whose format is 3. It was first left at 2, so that users could go back, and [one chat then evicted a kept model](bugs/last-release-evicts-a-kept-model.md).
 - The search for a victim would pass every kept slice each time, since those are usually the oldest. It moves those that it has passed to the back of the order.

@@ -23,4 +23,6 @@ One wait can look like a hang and keep its promise: a seed that answers "busy" p
 Slow syncs were tried last, and did make a small pull wait in silence, [behind every other slice's sync](slices-wait-long-for-their-syncs.md). All of the earlier tries had starved only the CPU. That wait is now far shorter, and the pull says what it waits for.
 It is the likeliest cause, but without the goroutines of the one hang that cannot be shown.
 
+[Another hang of a pull](pull-never-fails-beside-chats.md) has since been found and fixed. It needs chats on the same machine and a slice that nobody has, and that test has neither.
+
 **Meanwhile.** If a pull makes no progress for several minutes, stop it and run it again. It resumes where it stopped.
