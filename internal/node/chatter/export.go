@@ -144,7 +144,7 @@ func (c *Chatter) writeModel(ctx context.Context, m *manifest.Manifest, plan exp
 
 // commitOverImport gives an export's files their final names, and imports them in place of the files that had those.
 // The new list of slices is saved first, so that a kill at any moment leaves a list that fits the files.
-func (c exporter) commitOverImport(ctx context.Context, m *manifest.Manifest, record *exportRecord, files []*os.File) error {
+func (c *Chatter) commitOverImport(ctx context.Context, m *manifest.Manifest, record *exportRecord, files []*os.File) error {
 	links := make([]store.Link, m.Len())
 	err := c.fetcher.inBatches(ctx, m, allSlices(m), math.MaxInt64, func(_ context.Context, batch []int) error {
 		for _, i := range batch {
