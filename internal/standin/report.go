@@ -137,7 +137,7 @@ func (r *reporter) news() (pieces []wire.News) {
 func (r *reporter) holdings(m *manifest.Manifest) wire.News {
 	news := wire.News{Model: m.ID()}
 	for i := range m.Len() {
-		if r.client.cfg.Holdings.Durable(m.Slice(i).Hash) {
+		if store.DurableAs(r.client.cfg.Holdings, m.Slice(i)) {
 			news.Held = append(news.Held, uint32(i))
 		}
 	}
@@ -149,7 +149,7 @@ func (r *reporter) changes(m *manifest.Manifest, changed map[manifest.Ref]bool) 
 	for ref := range changed {
 		switch {
 		case ref.Model != m.ID():
-		case r.client.cfg.Holdings.Durable(m.Slice(int(ref.Index)).Hash):
+		case store.DurableAs(r.client.cfg.Holdings, m.Slice(int(ref.Index))):
 			news.Held = append(news.Held, ref.Index)
 		default:
 			news.Dropped = append(news.Dropped, ref.Index)

@@ -262,13 +262,13 @@ func (c *Client) buildNews(known, listed []manifest.ModelID, fresh []*manifest.M
 	// A model's slices are looked up one by one, because a list of all that a seed of many models holds is far longer.
 	for _, m := range fresh {
 		for i := range m.Len() {
-			if hash := m.Slice(i).Hash; c.holdings.Durable(hash) && !c.isUnreported(hash) {
-				noteHeld(m.Ref(i), hash)
+			if slice := m.Slice(i); store.DurableAs(c.holdings, slice) && !c.isUnreported(slice.Hash) {
+				noteHeld(m.Ref(i), slice.Hash)
 			}
 		}
 	}
 	for ref := range pending.touched {
-		if slice, ok := c.metadata.Slice(ref); ok && c.holdings.Durable(slice.Hash) && !c.isUnreported(slice.Hash) {
+		if slice, ok := c.metadata.Slice(ref); ok && store.DurableAs(c.holdings, slice) && !c.isUnreported(slice.Hash) {
 			noteHeld(ref, slice.Hash)
 		} else {
 			note(ref, known, func(n *wire.News) *[]uint32 { return &n.Dropped })
