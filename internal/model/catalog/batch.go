@@ -40,6 +40,21 @@ func (a Access) Lists(ticket Key) bool { return slices.Contains(a.Invites, a.Ent
 // Revokes reports whether an invite is listed as revoked, by itself or with its batch.
 func (a Access) Revokes(ticket Key) bool { return slices.Contains(a.Revoked, a.EntryOf(ticket)) }
 
+// WithBatchSplit returns a with entries of their own for some invites of a batch, which are what they were. The rest is not enrolled.
+func (a Access) WithBatchSplit(batch Key, tickets []Key) Access {
+	if generation := a.Generations[batch.String()]; generation > 0 {
+		a = a.withGeneration(generation, tickets...)
+	}
+	a.Invites = slices.Concat(a.Invites, tickets)
+	if slices.Contains(a.Enrolled, batch) {
+		a.Enrolled = slices.Concat(beyond(a.Enrolled, []Key{batch}), tickets)
+		if len(a.Enrolled) == 0 { // With an empty list, every donor would count.
+			a.Enrolled = []Key{NewSigner().Key()}
+		}
+	}
+	return a
+}
+
 // Enrolment says of each enrolled key whether it still counts. It also has false for each invite that has left an enrolled batch.
 func (a Access) Enrolment() map[Key]bool {
 	enrolment := make(map[Key]bool, len(a.Enrolled))

@@ -74,6 +74,12 @@ type Catalog struct {
 	// invite has no ticket, so anybody can work it out from another invite, or from a visit to the tracker.
 	PublicTicket Key `json:"public_ticket,omitzero"`
 
+	// FormerPublicTickets are the keys of earlier public invites, whose tickets a successor lacked. They are revoked with the public one.
+	FormerPublicTickets []Key `json:"former_public_tickets,omitempty"`
+
+	// OldestProtocol is the oldest version of the protocol that trackers admit, or zero for any that they can talk to. See NeedsProtocol.
+	OldestProtocol int `json:"oldest_protocol,omitzero"`
+
 	// Profiles holds the usage profiles that 56a64e4b and earlier builds have published, by the hashes of their manifests. See Model.Profile.
 	Profiles map[manifest.Hash][]byte `json:"profiles,omitempty"`
 
@@ -105,6 +111,9 @@ type Catalog struct {
 	// DiscardIn is the version in which the operator gave up the last copies of the retired models, or zero. It holds in
 	// that version alone, and is renewed only by changes that retire nothing, so that it never covers a model that is retired later.
 	DiscardIn uint64 `json:"discard_in,omitzero"`
+	// DiscardedUpTo is the newest of Retired at the latest discard, or zero. Donors make no more copies of that version or of earlier
+	// ones. It permits no deletion, so unlike DiscardIn it outlasts later changes.
+	DiscardedUpTo manifest.Hash `json:"discarded_up_to,omitzero"`
 
 	// HasWithdrawn means that some model has been withdrawn, so that people may use a name which is not listed. It is never unset.
 	HasWithdrawn bool `json:"has_withdrawn,omitzero"`
@@ -120,6 +129,8 @@ type Catalog struct {
 
 	// digest is set by Inspect. See Stamp.
 	digest uint64
+	// isLong is set by Inspect too, if the envelope is over OlderMaxBytes.
+	isLong bool
 }
 
 // Model is a catalogue's entry for one model. Its sizes let a node list the
@@ -215,6 +226,11 @@ func ProfileDigest(encoded []byte) string { return fmt.Sprintf("%016x", digestOf
 // HasPublicInvite reports whether the public invite is valid. It is not once it has been revoked, or if the swarm never had one.
 func (c Catalog) HasPublicInvite() bool { return c.Honours(c.PublicTicket) }
 
+// PublicTickets returns the keys of the public invite's tickets, the former ones too.
+func (c Catalog) PublicTickets() []Key {
+	return append([]Key{c.PublicTicket}, c.FormerPublicTickets...)
+}
+
 // Invite returns an invite without a ticket, with the trackers and seeds that this catalogue lists.
 func (c Catalog) Invite() Invite {
 	return Invite{Root: c.Root, Epoch: c.Epoch, Trackers: c.Trackers, Seeds: c.DialableSeeds()}
@@ -294,6 +310,7 @@ func Inspect(envelope []byte) (Catalog, error) {
 	}
 	payload, err := e.DecodeB64Payload()
 	c.digest = digestOf(payload)
+	c.isLong = len(envelope) > OlderMaxBytes
 	return c, err
 }
 

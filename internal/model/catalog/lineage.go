@@ -14,8 +14,8 @@ import (
 // MaxAncestors is how many earlier catalogues a catalogue names.
 const MaxAncestors = 256
 
-// maxMoreAncestors is how many more it names while no tracker confirms any of them.
-const maxMoreAncestors = 2048
+// MaxMoreAncestors is how many more it names while no tracker confirms any of them.
+const MaxMoreAncestors = 2048
 
 // A Stamp identifies one signed catalogue. A version alone does not, because a folder that was
 // restored from a backup signs the same versions again, with other contents.
@@ -84,7 +84,7 @@ func (c *Catalog) SetParentsSince(since uint64, parents ...Catalog) {
 			all = slices.Delete(all, next, next+1)
 		}
 	}
-	if excess := len(more) - maxMoreAncestors; excess > 0 {
+	if excess := len(more) - MaxMoreAncestors; excess > 0 {
 		more = slices.Delete(more, middle, middle+excess)
 	}
 	c.Ancestors = all

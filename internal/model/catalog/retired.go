@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// MaxRetired is how many retired versions the operator's catalogue names. Readers accept more, so that it can be raised.
+// MaxRetired is how many retired versions a catalogue names of the operator's, and how many of all publishers' together. Readers accept more, so that it can be raised.
 const MaxRetired = 256
 
 // A RetiredVersion is a version of a model that the catalogue once listed, and lists no longer.
@@ -16,6 +16,8 @@ type RetiredVersion struct {
 	// WithdrawnIn is zero for a version that has only been replaced. Otherwise it is the version of the catalogue that withdrew
 	// it. That tells one withdrawal from another, but not which came first, since the two sides of a fork count their versions apart.
 	WithdrawnIn uint64 `json:"withdrawn_in,omitzero"`
+	// ByPublisher means that a publisher had listed it, and not the operator.
+	ByPublisher bool `json:"by_publisher,omitzero"`
 }
 
 // RetiredVersion finds a retired version by the hash of its manifest.

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -182,7 +183,7 @@ func (f *Folder) Revoke(name string) error {
 		if err != nil {
 			return err
 		}
-		if key == d.PublicTicket {
+		if slices.Contains(d.PublicTickets(), key) {
 			return d.close()
 		}
 		d.revoke(key)
@@ -219,6 +220,8 @@ func (d *draft) close() error {
 	if slices.Contains(d.Invites, d.PublicTicket) {
 		d.revoke(d.PublicTicket)
 	}
+	d.revoke(d.FormerPublicTickets...)
+	d.FormerPublicTickets = nil
 	_, err := d.admit(OperatorInvite)
 	return err
 }
@@ -269,7 +272,7 @@ func (d *draft) forgetOldRevocations() {
 
 // revokeAll revokes every named invite, and frees their names.
 func (d *draft) revokeAll() {
-	d.revoke(without(d.Invites, d.PublicTicket)...)
+	d.revoke(without(d.Invites, d.PublicTickets()...)...)
 	for _, key := range d.folder.tickets.all() {
 		if !d.Revokes(key) {
 			d.revoke(key)
@@ -319,6 +322,7 @@ func (d *draft) admitWith(name string, newTicket func() catalog.Signer) (catalog
 		d.after = append(d.after, func() error { return f.tickets.finishRenewals(d.Catalog) })
 	case errors.Is(err, fs.ErrNotExist):
 		ticket = newTicket()
+		d.newNames = append(d.newNames, name)
 		d.before = append(d.before, func() error { return f.tickets.save(name, ticket) })
 	case err != nil:
 		return ticket, err
@@ -403,11 +407,14 @@ func (f *Folder) Invites() ([]InviteState, error) {
 		states = append(states, state(name, key))
 		named[key] = true
 	}
-	for _, key := range union(without(c.Invites, c.PublicTicket), c.Enrolled...) {
+	for _, key := range union(union(without(c.Invites, c.PublicTickets()...), c.Enrolled...), publishersOf(c)...) {
 		if named[key] {
 			continue
 		}
 		s := state(key.String(), key)
+		if c.EntryOf(key) != key { // An invite of a batch is found only by its whole key.
+			s.Name = hex.EncodeToString(key[:])
+		}
 		s.Batch = c.Batches[key]
 		s.Nameless = s.Batch == 0
 		states = append(states, s)

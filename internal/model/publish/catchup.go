@@ -119,11 +119,17 @@ func catchUp(f *Folder, keep Side, dryRun bool) (done CaughtUp, _ error) {
 			return err
 		}
 		done = CaughtUp{Folder: changes(d.parent, d.Catalog), Swarm: changes(ahead[0].Catalog, d.Catalog), WasBehind: true}
+		if merelyBehind && len(done.Folder) == 0 {
+			done.Folder = []string{unnamedChange}
+		}
 		if keep == Swarms {
 			d.noteDismissed(ahead[0], ahead[1:])
 		}
 		if keep != Mine {
 			d.noteHeldBack(ahead)
+		}
+		if d.refusal != nil {
+			return d.refusal
 		}
 		question := askAboutReleases(d.undecided)
 		if question != nil {
@@ -149,6 +155,7 @@ func catchUp(f *Folder, keep Side, dryRun bool) (done CaughtUp, _ error) {
 		// Sealing may have appointed a new key.
 		done.Folder = changes(d.parent, d.Catalog)
 		done.Swarm = changes(ahead[0].Catalog, d.Catalog)
+		d.before = append(d.before, func() error { return f.tickets.noteLost(d.parent, d.Catalog) })
 		d.after = append(d.after, func() error { return f.names.noteTextsOfNewVersions(d.parent, d.Catalog) })
 		for _, joined := range ahead {
 			d.keepInHistory(joined.Stamp(), joined.Envelope)
@@ -187,7 +194,8 @@ func (d *draft) adopt(newer verifiedCopy) error {
 	if len(newer.Envelope) > catalog.MaxBytes-theftAnswerBytes {
 		return errors.New("the swarm's catalogue is not taken, because it is too long to leave room for the answer to a theft; if a thief has padded it, run `kestrel rotate-key --stolen`")
 	}
-	if err := errors.Join(f.names.rememberUnlisted(d.parent, newer.Catalog), f.names.noteTextsOfNewVersions(d.parent, newer.Catalog)); err != nil {
+	if err := errors.Join(f.tickets.noteLost(d.parent, newer.Catalog), f.names.rememberUnlisted(d.parent, newer.Catalog),
+		f.names.noteTextsOfNewVersions(d.parent, newer.Catalog)); err != nil {
 		return err
 	}
 	if err := durable.WriteFile(f.path(catalogFile), newer.Envelope, 0o644); err != nil {

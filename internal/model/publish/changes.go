@@ -42,6 +42,12 @@ func facts(c catalog.Catalog) (lines []string) {
 	sayModels := func(models []catalog.Model, kind, ofKind string) {
 		for _, m := range models {
 			say("%s %s@%.12s", kind, m.Name, m.Manifest)
+			if m.Facts.Projector != "" {
+				say("projector %s %s: %q", ofKind, m.Name, m.Facts.Projector)
+			}
+			if m.Publisher != "" {
+				say("publisher %s %s: invite %q", ofKind, m.Name, m.Publisher)
+			}
 			if m.URL != "" {
 				say("web address %s %s: %s", ofKind, m.Name, m.URL)
 			}
@@ -77,13 +83,19 @@ func facts(c catalog.Catalog) (lines []string) {
 			say("enrolment of invite %v", key)
 		}
 	}
-	for _, key := range c.Invites {
+	for _, key := range publishersOf(c) {
 		if names := c.Publishers[key]; names != "" {
 			say("leave for invite %v to publish %s", key, names)
 		}
 	}
 	for _, key := range c.RevokedDonors {
 		say("revocation of %v", key)
+		for _, ticket := range c.Readmitting(key) {
+			say("return of %v with invite %v", key, ticket)
+		}
+	}
+	if c.OldestProtocol > 0 {
+		say("refusal of members whose protocol is older than %d", c.OldestProtocol)
 	}
 	if c.TrustsEveryone {
 		say("trust in every donor")
@@ -99,3 +111,6 @@ func facts(c catalog.Catalog) (lines []string) {
 
 // discardFact is what facts says of a catalogue that discards.
 const discardFact = "discard of the last copies of withdrawn and replaced models"
+
+// unnamedChange is shown for a catalogue that has been signed, but in which changes finds nothing new.
+const unnamedChange = "~ a change that was undone or repeated, or is only in details such as a usage profile"

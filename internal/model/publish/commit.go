@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -47,6 +48,12 @@ type draft struct {
 	conflicts []string
 	// undecided holds the releases that CatchUp cannot settle. Only a dry run goes on without the operator's answers.
 	undecided []catalog.Model
+	// refusal says why CatchUp cannot do as the operator has asked, or is nil.
+	refusal error
+	// maxParts is the most files that a model has which the draft adds.
+	maxParts int
+	// newNames are those of the invites that the draft makes.
+	newNames []string
 	// newSigner is the key that the draft's charter appoints, if that is not the parent's.
 	newSigner catalog.Signer
 	// before holds the writes that the catalogue depends on. They are made once it has been signed,
@@ -56,9 +63,8 @@ type draft struct {
 	after []func() error
 }
 
-// update edits the catalogue, and signs and saves the result as the next version. It refuses if the
-// folder is behind the swarm.
-func (f *Folder) update(edit func(*draft) error) error {
+// updateOnce is update, without the question of consent.
+func updateOnce(f *Folder, edit func(*draft) error) error {
 	copies := f.copiesAndSpare()
 	var someRefuse bool
 	err := f.commit(catalog.CheckRewritable, func(d *draft) error {
@@ -67,7 +73,10 @@ func (f *Folder) update(edit func(*draft) error) error {
 		}
 		someRefuse = len(aheadOf(d.parent, copies)) > 0
 		d.confirmed = confirms(copies, d.parent)
-		d.milestones.Agreed = max(d.milestones.Agreed, latestAgreed(copies, d.parent))
+		// A publisher's own donors can make a tracker sure, so that publisher must not be able to push a fork off the list of ancestors.
+		if !f.forPublisher || len(d.MoreAncestors) >= catalog.MaxMoreAncestors {
+			d.milestones.Agreed = max(d.milestones.Agreed, latestAgreed(copies, d.parent))
+		}
 		d.SetParentsSince(d.milestones.Agreed, d.parent)
 		if err := edit(d); err != nil {
 			// The command may be a repeat of one that made this very change, but could not sync it.
@@ -85,10 +94,12 @@ func (f *Folder) update(edit func(*draft) error) error {
 			_, still := d.Model(m.ID())
 			return !still
 		})
-		if !retiresOne {
+		if retiresOne {
+			d.withdrawSpareProjectors()
+		} else {
 			d.renewDiscard()
 		}
-		return d.checkRoom()
+		return cmp.Or(d.checkRoom(), d.checkOlderCanRead(), d.prepareNewNames())
 	})
 	if err == nil && someRefuse {
 		f.warn(ErrRetiredKey)
@@ -116,10 +127,7 @@ func (d *draft) renewDiscard() {
 // commit is the only way in which an existing catalogue changes. It reads, checks, signs and saves
 // in one step under the lock. The function accept may refuse the current catalogue's envelope.
 func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) error) error {
-	if err := f.check(); err != nil {
-		return err
-	}
-	return f.locked(func() error {
+	return lockedUnless(f, f.check, func() error {
 		if err := unfollow(f); err != nil {
 			return err
 		}
@@ -271,6 +279,9 @@ func (d *draft) recharter(charter catalog.Charter) error {
 // recharterWithNewKey is like recharter, and has the charter appoint a new signing key.
 func (d *draft) recharterWithNewKey(charter catalog.Charter) error {
 	f := d.folder
+	if err := CheckKeepsSecrets(f.dir); err != nil {
+		return err
+	}
 	d.newSigner = catalog.NewSigner()
 	charter.Key = d.newSigner.Key()
 	// The new key is saved before the catalogue, and the old one deleted afterwards, so that a crash
@@ -293,10 +304,24 @@ func removeIfThere(path string) error {
 // locked calls do while holding the folder's lock file, so that two processes cannot sign different
 // catalogues with the same version.
 func (f *Folder) locked(do func() error) error {
+	return lockedUnless(f, func() error { return nil }, do)
+}
+
+// lockedUnless is like locked, but gives up waiting, and does nothing, once check returns an error.
+func lockedUnless(f *Folder, check, do func() error) error {
+	const retryAfter = 10 * time.Millisecond
 	durable.CreateEmpty(f.path(lockFile))
 	lock := flock.New(f.path(lockFile))
-	if err := lock.Lock(); err != nil {
-		return err
+	for {
+		if err := check(); err != nil {
+			return err
+		}
+		if taken, err := lock.TryLock(); err != nil {
+			return err
+		} else if taken {
+			break
+		}
+		time.Sleep(retryAfter)
 	}
 	return errors.Join(do(), lock.Unlock())
 }

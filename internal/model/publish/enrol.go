@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -18,10 +18,13 @@ import (
 )
 
 const (
-	// maxSinglyEnrolled is how many enrolled invites get entries of their own, which programs of protocol 14 understand too. Later
-	// ones are made in batches, so that the catalogue stops growing.
+	// maxSinglyEnrolled is how many enrolled invites get entries of their own, which programs of protocol 14 understand too. After
+	// that, each list becomes a batch, so that the catalogue stops growing.
 	maxSinglyEnrolled = 256
-	// batchFile, among the tickets, holds the key of the latest batch.
+	// crowdedEntries is how many entries for invites a catalogue may have before single invites join a batch too.
+	crowdedEntries = catalog.MaxInvites - maxSinglyEnrolled
+	// batchFile, among the tickets, holds the key of that batch. No other batch's key is kept, since it makes invites that no
+	// catalogue shows.
 	batchFile = "batch.key"
 	// maxNames is the most donors that one command enrols.
 	maxNames = 200_000
@@ -43,8 +46,9 @@ func (f *Folder) EnrolAll(names []string) (invites []catalog.Invite, _ error) {
 	const ticketWriters = 32
 	err := f.update(func(d *draft) error {
 		d.numberRevocations()
+		invites = nil
 		newTicket := catalog.NewSigner
-		if len(d.Enrolled)+len(names) > maxSinglyEnrolled || len(d.Batches) > 0 {
+		if fresh := f.tickets.countMissing(names); d.isCrowded() || (fresh > 1 && len(d.ValidEnrolled())+fresh > maxSinglyEnrolled) {
 			batch := sync.OnceValue(d.openBatch)
 			newTicket = func() catalog.Signer { return batch().Endorse() }
 		}
@@ -63,7 +67,11 @@ func (f *Folder) EnrolAll(names []string) (invites []catalog.Invite, _ error) {
 				d.Invites = union(d.Invites, ticket.Key()) // The rest of its batch stays as it is.
 			}
 			d.Enrolled = union(d.Enrolled, d.EntryOf(ticket.Key()))
-			d.precautions.Enrolled = union(d.precautions.Enrolled, d.EntryOf(ticket.Key()))
+			if entry := d.EntryOf(ticket.Key()); d.parent.Batches[entry] == 0 {
+				d.precautions.Enrolled = union(d.precautions.Enrolled, entry)
+			} else if len(d.precautions.Enrolled) < catalog.MaxInvites { // The operator has said nothing of the rest of its batch.
+				d.precautions.Enrolled = union(d.precautions.Enrolled, ticket.Key())
+			}
 		}
 		d.TrustsEveryone = false
 		d.precautions.Distrusts = true
@@ -81,16 +89,56 @@ func (f *Folder) EnrolAll(names []string) (invites []catalog.Invite, _ error) {
 	return invites, err
 }
 
-// openBatch returns the key that is to endorse new enrolled invites. It is the last one, unless that is lost, no longer enrolled,
-// or older than some donor's revocation, which a new invite must lift.
+func (d *draft) isCrowded() bool { return len(d.Invites)+len(d.Revoked) >= crowdedEntries }
+
+// openBatch returns the key that is to endorse new enrolled invites. In a crowded catalogue that is the last one, unless it is lost,
+// may no longer be enrolled, or is older than some donor's revocation, which a new invite must lift.
 func (d *draft) openBatch() catalog.Signer {
-	path := filepath.Join(d.folder.dir, invitesDir, batchFile)
-	if last, err := loadKey(path); err == nil && d.IsEnrolled(last.AsBatch()) && d.ReadmitsAll(last.AsBatch()) {
+	batch := catalog.NewSigner()
+	if !d.isCrowded() {
+		return batch
+	}
+	path := d.folder.tickets.batchPath()
+	isCurrent := d.confirmed || !d.unconfirmed
+	if last, err := loadKey(path); err == nil && isCurrent && d.IsEnrolled(last.AsBatch()) && d.ReadmitsAll(last.AsBatch()) {
 		return last
 	}
-	batch := catalog.NewSigner()
 	d.after = append(d.after, func() error { return errors.Join(removeIfThere(path), saveKey(path, batch)) })
 	return batch
+}
+
+// endStolenBatch stops trusting the batch whose key is in the folder, since a thief can add to that. The invites of it whose tickets
+// are here get entries of their own. If there is no room for all, the rest stay valid, but are no longer enrolled.
+func (d *draft) endStolenBatch() {
+	f := d.folder
+	last, err := loadKey(f.tickets.batchPath())
+	if err != nil {
+		return
+	}
+	batch := last.AsBatch()
+	d.after = append(d.after, func() error { return removeIfThere(f.tickets.batchPath()) })
+	if !slices.Contains(d.Invites, batch) {
+		return
+	}
+	wasEnrolled := d.IsEnrolled(batch)
+	var members []catalog.Key
+	for _, key := range f.tickets.all() {
+		if d.EntryOf(key) == batch {
+			members = append(members, key)
+		}
+	}
+	room := max(0, min(crowdedEntries-len(d.Invites)-len(d.Revoked), crowdedEntries-len(d.Enrolled)))
+	listed := members[:min(len(members), room)]
+	d.Access = d.WithBatchSplit(batch, listed)
+	if len(listed) == len(members) {
+		d.Invites = without(d.Invites, batch)
+		delete(d.Batches, batch)
+	} else if wasEnrolled {
+		d.after = append(d.after, func() error {
+			f.warn(fmt.Errorf("%d invites of the batch %v are no longer enrolled, since the thief can add to it; enrol those donors under new names", len(members)-len(listed), batch))
+			return nil
+		})
+	}
 }
 
 // numberRevocations gives a generation to the donors that an earlier build has revoked, before the enrolled keys change.

@@ -92,7 +92,7 @@ func TestEachInviteOfABatchIsRemovedAndRevokedByItself(t *testing.T) {
 	f := newPublicFolder(t)
 	invites := enrolBatch(f)
 	late := must(f.Enrol("late"))
-	if c := must(f.Catalog()); len(c.Invites) != 2 || len(c.Enrolled) != 1 || c.EnrolledInvites() != len(invites)+1 {
+	if c := must(f.Catalog()); len(c.Invites) != 3 || len(c.Enrolled) != 2 || c.EnrolledInvites() != len(invites)+1 {
 		t.Fatalf("%d entries for invites, %d enrolled ones, and they count as %d", len(c.Invites), len(c.Enrolled), c.EnrolledInvites())
 	}
 	wholeKey := string(must(invites[4].Ticket.Key().MarshalText()))
@@ -192,4 +192,72 @@ func TestRevokingABatchFreesTheRoomOfItsRevocations(t *testing.T) {
 		wantStanding(t, f, invite, false, false)
 	}
 	wantStanding(t, f, must(f.Enrol("again")), true, true)
+}
+
+func TestEnrollingAListAgainMakesNoBatch(t *testing.T) {
+	f := newPublicFolder(t)
+	var names []string
+	for i := range maxSinglyEnrolled/2 + 2 {
+		names = append(names, fmt.Sprint("d", i))
+	}
+	must(f.EnrolAll(names))
+	must(f.EnrolAll(append(names, "one", "two")))
+	if batches := must(f.Catalog()).Batches; len(batches) > 0 {
+		t.Errorf("there are batches: %v", batches)
+	}
+}
+
+func TestOneEnrolmentInARestoredFolderTrustsNoOtherInvite(t *testing.T) {
+	swarm := newPublicFolder(t)
+	invites := enrolBatch(swarm)
+	f := backUp(t, swarm)
+	check(t, swarm.Unenrol(must(swarm.Catalog()).Enrolled[0].String()))
+	bob := must(f.Enrol("bob"))
+	must(f.Enrol("d1"))
+	must(hearing(f, swarm).CatchUp(Unchosen, false))
+	wantStanding(t, f, bob, true, true)
+	wantStanding(t, f, invites[0], true, false)
+}
+
+// crowd fills the list of invites with revocations, until single invites join a batch.
+func crowd(t *testing.T, f *Folder, entries int) {
+	check(t, f.update(func(d *draft) error {
+		d.Revoked = nil
+		for i := range entries {
+			d.Revoked = append(d.Revoked, catalog.Key{1, byte(i), byte(i >> 8)})
+		}
+		return nil
+	}))
+}
+
+func TestTheAnswerToATheftEndsTheThiefsEnrolments(t *testing.T) {
+	for name, entries := range map[string][2]int{"no key is kept": {0, 0}, "there is room": {crowdedEntries, 0}, "there is none": {crowdedEntries, crowdedEntries}} {
+		f := newPublicFolder(t)
+		crowd(t, f, entries[0])
+		own := enrolBatch(f)[0]
+		his := must(backUp(t, f).EnrolAll([]string{"one", "two"}))[0]
+		if batch, err := loadKey(f.tickets.batchPath()); err == nil {
+			his.Ticket = batch.Endorse()
+		}
+		crowd(t, f, entries[1])
+		var warning error
+		check(t, f.WithWarnings(func(err error) { warning = err }).RotateStolenKey())
+		hasRoom := entries[1] == 0
+		wantStanding(t, f, own, true, hasRoom)
+		wantStanding(t, f, his, !hasRoom, false)
+		if (warning == nil) != hasRoom || !must(f.Catalog()).Enrols() {
+			t.Errorf("if %s, the warning is %v, or every donor counts", name, warning)
+		}
+	}
+}
+
+func TestACrowdedCatalogueStopsGrowingWithSingleEnrolments(t *testing.T) {
+	f := newPublicFolder(t)
+	crowd(t, f, crowdedEntries)
+	must(f.Enrol("one"))
+	entries := len(must(f.Catalog()).Invites)
+	wantStanding(t, f, must(f.Enrol("two")), true, true)
+	if len(must(f.Catalog()).Invites) != entries {
+		t.Error("the second invite has an entry of its own")
+	}
 }

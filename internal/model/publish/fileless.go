@@ -22,6 +22,16 @@ func Retired(f *Folder, c catalog.Catalog) (retired []catalog.Model) {
 			retired = append(retired, m)
 		}
 	}
+	if len(c.Retired) < catalog.MaxRetired {
+		return retired
+	}
+	// A discard also covers the versions for which the catalogue has had no room.
+	for _, m := range slices.Backward(entries) {
+		_, listed := c.Model(m.ID())
+		if _, named := c.RetiredVersion(m.Manifest); !listed && !named {
+			retired = append(retired, m)
+		}
+	}
 	return retired
 }
 

@@ -56,3 +56,17 @@ func TestAVersionIsFilelessIfItsWebAddressIsGoneOrHasBecomeAnothers(t *testing.T
 		t.Errorf("the fileless versions are %v, want %v", got, want)
 	}
 }
+
+func TestAVersionThatTheCatalogueHasNoRoomToNameIsStillRetired(t *testing.T) {
+	f := newFolder(t)
+	first := publishTiny(t, f, "m", 1)
+	check(t, f.Withdraw("m"), f.update(func(d *draft) error {
+		for i := range catalog.MaxRetired {
+			d.Retired = append(d.Retired, catalog.RetiredVersion{Name: "n", Manifest: manifest.Hash{1, byte(i)}})
+		}
+		return nil
+	}))
+	if !slices.Contains(manifestsOf(Retired(f, must(f.Catalog()))), first) {
+		t.Error("the advice before a discard would leave it out")
+	}
+}

@@ -73,6 +73,10 @@ type Folder struct {
 	permit func(catalog.Catalog) error
 	// warn reports what the operator should know of a change that has succeeded. See WithWarnings.
 	warn func(error)
+	// consent holds what WithConsent was given.
+	consent func(reason error) error
+	// forPublisher means that a publisher has asked for the changes, and not the operator.
+	forPublisher bool
 	// releaseStands holds what WithReleases was given.
 	releaseStands map[string]bool
 }
@@ -88,7 +92,8 @@ func folderAt(dir string) *Folder {
 		models:    modelDir(filepath.Join(dir, ModelsDir)),
 
 		copies: func() []Copy { return nil }, check: func() error { return nil }, warn: func(error) {},
-		permit: func(catalog.Catalog) error { return history.checkNotFollowed() },
+		consent: func(error) error { return nil },
+		permit:  func(catalog.Catalog) error { return history.checkNotFollowed() },
 	}
 }
 
@@ -151,9 +156,11 @@ func (f *Folder) Add(m *manifest.Manifest, profile popularity.Profile) error {
 
 func (f *Folder) add(entry catalog.Model, metadata gguf.Metadata, profile popularity.Profile) error {
 	return f.update(func(d *draft) error {
-		if _, err := f.models.source(entry); err != nil {
+		source, err := f.models.source(entry)
+		if err != nil {
 			return err
 		}
+		d.maxParts = len(source.Manifest.FileBytes())
 		return d.publish(entry, metadata, profile, false)
 	})
 }
@@ -232,6 +239,9 @@ func (f *Folder) Withdraw(name string) error {
 func (f *Folder) DiscardRetired() error {
 	return f.update(func(d *draft) error {
 		d.DiscardIn = d.Version
+		if n := len(d.Retired); n > 0 {
+			d.DiscardedUpTo = d.Retired[n-1].Manifest
+		}
 		d.milestones.Discarded = d.Version
 		return nil
 	})

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -181,5 +182,38 @@ func TestOneCommandSettlesEveryDisputedRelease(t *testing.T) {
 	must(hearing(f, spare).WithReleases(map[string]bool{"a": true, "b": false}).CatchUp(Unchosen, false))
 	if c := must(f.Catalog()); !c.IsReleased(a.ModelID()) || c.IsReleased(b.ModelID()) {
 		t.Errorf("the answers give %q", facts(c))
+	}
+}
+
+func TestPublishingTheSameFileAgainOutweighsNoReplacement(t *testing.T) {
+	swarm := newFolder(t)
+	publishTiny(t, swarm, "m", 1)
+	f := backUp(t, swarm)
+	must(swarm.Publish(t.Context(), tiny(1).Write(t), Options{Name: "m", Facts: func(gguf.Model) gguf.Facts { return gguf.Facts{Parameters: 7} }}))
+	replacement := publishTiny(t, f, "m", 2)
+	must(hearing(f, swarm).CatchUp(Unchosen, false))
+	if versionOf(must(f.Catalog()), "m") != replacement {
+		t.Error("the replacement has been undone")
+	}
+}
+
+func TestAJoinKeepsAVersionThatBothSidesHaveStaged(t *testing.T) {
+	swarm := newFolder(t)
+	served := publishTiny(t, swarm, "m", 1)
+	staged := stageTiny(t, swarm, "m", 2)
+	f := backUp(t, swarm)
+	check(t, swarm.Unstage("m"), f.TrustEveryone(true))
+	stageTiny(t, swarm, "m", 2)
+	must(hearing(f, swarm).CatchUp(Unchosen, false))
+	wantVersions(t, f, served, staged)
+}
+
+func TestAReleaseThatCannotBeKeptIsNotTakenBackAgainstTheFlag(t *testing.T) {
+	swarm := newFolder(t)
+	staged := stageTiny(t, swarm, "m", 2)
+	f := backUp(t, swarm)
+	check(t, swarm.Unstage("m"), f.Release("m", staged))
+	if _, err := hearing(f, swarm).WithReleases(map[string]bool{"m": true}).CatchUp(Unchosen, false); err == nil || versionOf(must(f.Catalog()), "m") != staged {
+		t.Errorf("got %v", err)
 	}
 }

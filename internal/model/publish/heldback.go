@@ -86,7 +86,7 @@ func (d *draft) noteHeldBack(copies []verifiedCopy) {
 				name = "NAME" // Earlier builds did not sign the name.
 			}
 			d.conflicts = union(d.conflicts, fmt.Sprintf("The release of %s@%.12s was waiting for the seed, and this folder cannot make it, so chats get another version. "+
-				"To release it, run `kestrel publish FILE --name %[1]s` with its file or address.", name, h))
+				"To release it, run `kestrel publish FILE --name %[1]s` with its file or address, and any --mmproj and --chunk that it had.", name, h))
 		}
 	}
 }

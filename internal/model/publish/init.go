@@ -94,11 +94,19 @@ func create(dir string, trackers []wire.Peer, first catalog.Catalog, public cata
 
 func makeFolder(dir string) error {
 	err := os.MkdirAll(filepath.Join(dir, ModelsDir), 0o755)
-	if err == nil && durable.IsExposed(dir) {
-		return fmt.Errorf("the drive of %s keeps no permissions, so other users could read the swarm's keys there; "+
-			"choose a data folder on another drive, which need not have room for the models", dir)
+	if err == nil {
+		err = CheckKeepsSecrets(dir)
 	}
 	return err
+}
+
+// CheckKeepsSecrets returns an error if other users could read a new key in dir.
+func CheckKeepsSecrets(dir string) error {
+	if durable.IsExposed(dir) {
+		return fmt.Errorf("the drive of %s keeps no permissions, so other users could read a new key there; "+
+			"choose a data folder on another drive, which need not have room for the models, or move this one there", dir)
+	}
+	return nil
 }
 
 // unfinishedKeys returns the files of the keys that an interrupted Init has made.

@@ -108,6 +108,12 @@ func (c Copy) Lists(root catalog.Key, models ...catalog.Model) bool {
 	return !slices.ContainsFunc(models, func(m catalog.Model) bool { return !hasHeardOf(theirs, m) })
 }
 
+// Stages reports whether the copy is genuine and has these versions, staged or released.
+func (c Copy) Stages(root catalog.Key, models ...catalog.Model) bool {
+	theirs, _ := catalog.Verify(c.Envelope, root) // A copy that is not genuine lists nothing.
+	return !slices.ContainsFunc(models, func(m catalog.Model) bool { return !theirs.IsStaged(m.ID()) && !theirs.IsReleased(m.ID()) })
+}
+
 // hasHeardOf reports whether c has released a version of a model, and needs a seed for it if m does.
 func hasHeardOf(c catalog.Catalog, m catalog.Model) bool {
 	entry, _ := c.Model(m.ID())

@@ -145,6 +145,7 @@ func (f *Folder) RotateStolenKey() error {
 			named := slices.Collect(maps.Keys(f.InviteNames()))
 			d.RevokedDonors = union(d.RevokedDonors, without(d.Enrolled, append(named, d.ValidEnrolled()...)...)...)
 		}
+		d.endStolenBatch()
 		d.restored = catalog.Stamp{}
 		return d.recharterWithNewKey(charter)
 	})

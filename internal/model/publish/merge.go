@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -69,6 +70,11 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c := theirs
 	c.DiscardIn = 0 // One side may have retired a model since the other's discard.
 	c.Charter = mergeCharters(base.Charter, ours.Charter, theirs.Charter)
+	c.OldestProtocol = max(ours.OldestProtocol, theirs.OldestProtocol)
+	if theirs.PublicTicket == base.PublicTicket {
+		c.PublicTicket = ours.PublicTicket
+	}
+	c.FormerPublicTickets = mergeSets(base.FormerPublicTickets, ours.FormerPublicTickets, theirs.FormerPublicTickets)
 	c.Version = max(ours.Version, theirs.Version)
 	if theirs.Closed == base.Closed {
 		c.Closed = ours.Closed
@@ -115,6 +121,8 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 		}
 		m := candidates[i]
 		mergeTexts(&m, base, ours, theirs)
+		m.Facts = mergeDetail(m, base, ours, theirs, func(m catalog.Model) gguf.Facts { return m.Facts })
+		m.Publisher = mergeDetail(m, base, ours, theirs, func(m catalog.Model) string { return m.Publisher })
 		m.URL = mergeDetail(m, base, ours, theirs, func(m catalog.Model) string { return m.URL })
 		m.Profile = mergeDetail(m, base, ours, theirs, func(m catalog.Model) string { return m.Profile })
 		c.Models = append(c.Models, m)
@@ -153,8 +161,8 @@ func mergeMaps[K, V comparable](base, ours, theirs map[K]V) map[K]V {
 	return merged
 }
 
-// mergeDetail returns the web address or the profile of a version of a model that at least one side lists.
-func mergeDetail(m catalog.Model, base, ours, theirs catalog.Catalog, detail func(catalog.Model) string) string {
+// mergeDetail returns one detail, such as the web address, of a version of a model that at least one side lists.
+func mergeDetail[T comparable](m catalog.Model, base, ours, theirs catalog.Catalog, detail func(catalog.Model) T) T {
 	was, _ := base.Model(m.ID())
 	own, _ := ours.Model(m.ID())
 	other, _ := theirs.Model(m.ID())
@@ -165,7 +173,7 @@ func mergeDetail(m catalog.Model, base, ours, theirs catalog.Catalog, detail fun
 	return detail(other)
 }
 
-// weightsByName returns a catalogue's models without their descriptions, web addresses and profiles, so that a change to one of those
+// weightsByName returns a catalogue's models without their descriptions and other details, so that a change to one of those
 // cannot outweigh a replacement or a withdrawal.
 func weightsByName(c catalog.Catalog) map[string]catalog.Model {
 	models := make(map[string]catalog.Model)
@@ -174,6 +182,8 @@ func weightsByName(c catalog.Catalog) map[string]catalog.Model {
 		overrideTexts(&m, catalog.About{})
 		m.URL = ""
 		m.Profile = ""
+		m.Facts = gguf.Facts{}
+		m.Publisher = ""
 		models[m.Name] = m
 	}
 	return models

@@ -1,8 +1,10 @@
 package publish
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -16,6 +18,8 @@ type precautions struct {
 	Enrolled       []catalog.Key  `json:"enrolled,omitempty"`
 	// RevokedDonors holds the keys of donors' ids. It is revokeAgain that keeps them shut out, and not addTo.
 	RevokedDonors []catalog.Key `json:"revoked_donors,omitempty"`
+	// Publishers has the patterns that each of these invites was last given. It may publish under no others.
+	Publishers map[catalog.Key]string `json:"publishers,omitempty"`
 	// Distrusts means that the operator has stopped trusting every donor.
 	Distrusts bool `json:"distrusts,omitempty"`
 }
@@ -33,6 +37,15 @@ func (p *precautions) addTo(c catalog.Catalog) catalog.Catalog {
 	c.BannedPeers = union(slices.Clip(c.BannedPeers), slices.DeleteFunc(slices.Clone(p.BannedPeers), c.IsOperator)...)
 	c.BannedNetworks = union(slices.Clip(c.BannedNetworks), p.BannedNetworks...)
 	c.Enrolled = union(slices.Clip(c.Enrolled), without(p.Enrolled, without(p.Enrolled, c.Invites...)...)...)
+	c.Publishers = maps.Clone(c.Publishers)
+	for key, patterns := range p.Publishers {
+		allowed := strings.Fields(c.Publishers[key])
+		if kept := without(allowed, without(allowed, strings.Fields(patterns)...)...); len(kept) > 0 {
+			c.Publishers[key] = strings.Join(kept, " ")
+		} else {
+			delete(c.Publishers, key)
+		}
+	}
 	c.TrustsEveryone = c.TrustsEveryone && !p.Distrusts
 	return c
 }

@@ -21,6 +21,8 @@ type provenance struct {
 	// SavedNs is the time of change that the catalogue's file had when this folder saved it. A copy of
 	// the file has another.
 	SavedNs int64 `json:"saved_ns"`
+	// Born identifies that very file where the drive knows when it was created. A new link to it, or a new owner, leaves that as it is.
+	Born fileBirth `json:"born,omitzero"`
 	// Restored is the catalogue with which the folder was last restored, or has since caught up. It is
 	// zero once the folder has overruled the swarm by declaring a theft.
 	Restored catalog.Stamp `json:"restored,omitzero"`
@@ -31,6 +33,26 @@ type provenance struct {
 	// Released lists the current versions that this very folder has released, and that so did not come with a backup.
 	Released []manifest.Hash `json:"released,omitempty"`
 	milestones
+}
+
+// A fileBirth is a file's time of creation, and the hash of what was written to it then.
+type fileBirth struct {
+	Ns       int64         `json:"ns"`
+	Contents manifest.Hash `json:"contents"`
+}
+
+// birthOf returns zero if the file's time of creation is not known.
+func birthOf(path string) fileBirth {
+	contents, err := os.ReadFile(path)
+	if born := durable.BirthTime(path); err == nil && born.Unix() > 0 {
+		return fileBirth{born.UnixNano(), manifest.Sum(contents)}
+	}
+	return fileBirth{}
+}
+
+// isOriginal reports whether the catalogue's file is the one that p was noted for, and not a copy.
+func (n provenanceNotes) isOriginal(p provenance) bool {
+	return p.SavedNs == changedNs(n.catalogPath) || (p.Born != fileBirth{} && p.Born == birthOf(n.catalogPath))
 }
 
 // provenanceNotes keeps a provenance in a file, for the catalogue in another.
@@ -82,7 +104,7 @@ func settledProvenance(f *Folder) provenance {
 // own returns what the folder itself has noted, and not what came with a backup.
 func (n provenanceNotes) own() provenance {
 	p, readable := n.saved()
-	if !readable || p.SavedNs != changedNs(n.catalogPath) {
+	if !readable || !n.isOriginal(p) {
 		return provenance{Unconfirmed: true}
 	}
 	return p
@@ -95,15 +117,15 @@ func (n provenanceNotes) restoredWith(current catalog.Catalog) catalog.Stamp {
 	switch {
 	case !readable:
 		return current.Stamp()
-	case p.SavedNs == changedNs(n.catalogPath):
+	case n.isOriginal(p):
 		return p.Restored
-	case p.Restored == catalog.Stamp{}, p.Restored == current.Stamp():
+	case p.Restored == catalog.Stamp{}, p.Restored == current.Stamp(), !p.Unconfirmed:
 		return current.Stamp()
 	}
 	return restoredTwice
 }
 
-// restoredTwice is the stamp of no catalogue. It means that the folder has signed since an earlier restore. It may have been restored
+// restoredTwice is the stamp of no catalogue. It means that the folder has signed since an earlier restore, and no tracker has confirmed it. It may have been restored
 // again, or only given another owner, so the swarm may or may not have those changes.
 var restoredTwice = catalog.Stamp{Digest: 1}
 
@@ -116,6 +138,7 @@ func (d *draft) provenance() provenance {
 // noteSaved records that the folder itself has just saved its catalogue. Without the record, the folder only looks restored.
 func (n provenanceNotes) noteSaved(p provenance) {
 	p.SavedNs = changedNs(n.catalogPath)
+	p.Born = birthOf(n.catalogPath)
 	if writeNote(n.path, p) == nil {
 		_ = os.Remove(n.path + comingSuffix)
 	}

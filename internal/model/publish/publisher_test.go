@@ -1,12 +1,14 @@
 package publish
 
 import (
+	"bytes"
 	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -136,4 +138,94 @@ func FuzzSubmit(f *testing.F) {
 			}
 		}
 	})
+}
+
+// forged returns a publisher's request for a manifest in whose text something has been replaced.
+func forged(t *testing.T, s Submission, old, now string) Submission {
+	if !bytes.Contains(s.Manifest, []byte(old)) {
+		t.Fatalf("the manifest has no %s", old)
+	}
+	s.Manifest = bytes.Replace(s.Manifest, []byte(old), []byte(now), 1)
+	s.Entry.Manifest = manifest.Sum(s.Manifest)
+	return s
+}
+
+func TestAPublishersEntryHasNoPowerOverOtherModels(t *testing.T) {
+	f := newPublicFolder(t)
+	ticket := must(AllowPublisher(f, "alice", []string{"a*"})).Ticket.Key()
+	s := staging(t, "a", 1)
+	if Submit(f, ticket, forged(t, s, `"llama"`, `"`+strings.Repeat("x", 1000)+`"`)) == nil {
+		t.Error("an unknown engine was signed")
+	}
+	s.Entry.Facts.Projector = "big@0123"
+	s.Entry.Facts.Purpose = gguf.Projecting
+	check(t, Submit(f, ticket, s))
+	if facts := must(f.Catalog()).Staged[0].Facts; facts.Projector != "" || facts.Purpose == gguf.Projecting {
+		t.Errorf("her word was taken for %+v", facts)
+	}
+	operators := stageTiny(t, f, "ab", 2)
+	if Submit(f, ticket, staging(t, "ab", 3)) == nil || !must(f.Catalog()).IsStaged(operators.ModelID()) {
+		t.Error("she has cancelled the operator's staged version in passing")
+	}
+	if checkPublishersShare([]catalog.Model{{Publisher: "a", Slices: maxSlicesPerPublisher}, {Publisher: "a", Slices: 1}}, "a") == nil {
+		t.Error("her slices have no limit")
+	}
+}
+
+func TestAPublishersVersionsPushNoneOfTheOperatorsOffTheList(t *testing.T) {
+	c := catalog.Catalog{Version: 1}
+	earlier := []catalog.Model{{Name: "m", Manifest: manifest.Hash{1}}}
+	for i := range catalog.MaxRetired + 1 {
+		earlier = append(earlier, catalog.Model{Name: "a", Publisher: "alice", Manifest: manifest.Hash{2, byte(i), byte(i >> 8)}})
+	}
+	retire(&c, earlier...)
+	if _, known := c.RetiredVersion(manifest.Hash{1}); !known || len(c.Retired) != catalog.MaxRetired+1 {
+		t.Errorf("the operator's version is known: %v, among %d", known, len(c.Retired))
+	}
+}
+
+func TestNoNumberOfAPublishersChangesHidesAFork(t *testing.T) {
+	t.Parallel()
+	f := newPublicFolder(t)
+	ticket := must(AllowPublisher(f, "alice", []string{"a"})).Ticket.Key()
+	swarm := backUp(t, f)
+	check(t, swarm.Revoke("alice"))
+	versions := []Submission{staging(t, "a", 1), staging(t, "a", 2)}
+	for i := range catalog.MaxAncestors + 4 {
+		check(t, Submit(confirmedAs(f, f), ticket, versions[i%2]))
+	}
+	if must(f.Catalog()).Follows(must(swarm.Catalog())) {
+		t.Error("her catalogue passes for a descendant of her revocation")
+	}
+}
+
+func TestADismissalMakesNoInviteAndOutlastsAJoin(t *testing.T) {
+	swarm := newPublicFolder(t)
+	alice := must(swarm.NamedInvite("alice")).Ticket.Key()
+	f := backUp(t, swarm)
+	must(AllowPublisher(swarm, "alice", []string{"a"}))
+	bob := must(AllowPublisher(swarm, "bob", []string{"b"})).Ticket.Key()
+	must(AllowPublisher(f, "alice", nil))
+	must(hearing(f, swarm).CatchUp(Unchosen, false))
+	if _, err := AllowPublisher(f, "bob", nil); err == nil || must(f.Catalog()).MayPublish(alice, "a") {
+		t.Errorf("dismissing a lost name gives %v, or Alice may publish", err)
+	}
+	must(AllowPublisher(f, bob.String(), nil))
+	if must(f.Catalog()).MayPublish(bob, "b") {
+		t.Error("Bob cannot be dismissed by his key")
+	}
+}
+
+func TestCatchingUpShowsThePublisherOfABatchAndAnyUnnamedChange(t *testing.T) {
+	f := newPublicFolder(t)
+	enrolBatch(f)
+	thief := backUp(t, f)
+	check(t, thief.Ban(nil, networks("10.0.0.0/8")), thief.Lift(nil, networks("10.0.0.0/8")))
+	if shown := must(hearing(f, thief).CatchUp(Unchosen, true)).Folder; !slices.Equal(shown, []string{unnamedChange}) {
+		t.Errorf("a change that was undone shows as %q", shown)
+	}
+	must(AllowPublisher(thief, "d7", []string{"anything*"}))
+	if shown := must(hearing(f, thief).CatchUp(Unchosen, true)).Folder; !strings.Contains(shown[0], "anything*") {
+		t.Errorf("the new publisher shows as %q", shown)
+	}
 }

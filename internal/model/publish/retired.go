@@ -14,7 +14,7 @@ func retire(c *catalog.Catalog, earlier ...catalog.Model) {
 	c.Retired = slices.Clone(c.Retired)
 	for _, m := range earlier {
 		if _, known := c.RetiredVersion(m.Manifest); !known {
-			c.Retired = append(c.Retired, catalog.RetiredVersion{Name: m.Name, Manifest: m.Manifest})
+			c.Retired = append(c.Retired, catalog.RetiredVersion{Name: m.Name, Manifest: m.Manifest, ByPublisher: m.Publisher != ""})
 		}
 	}
 	c.Retired = slices.DeleteFunc(c.Retired, func(r catalog.RetiredVersion) bool { return c.IsReleased(r.Manifest.ModelID()) })
@@ -23,7 +23,14 @@ func retire(c *catalog.Catalog, earlier ...catalog.Model) {
 			c.Retired[i].WithdrawnIn = c.Version
 		}
 	}
-	c.Retired = c.Retired[max(0, len(c.Retired)-catalog.MaxRetired):]
+	// Publishers have a share of their own, so that none can push the operator's versions off the list.
+	counts := make(map[bool]int)
+	slices.Reverse(c.Retired)
+	c.Retired = slices.DeleteFunc(c.Retired, func(r catalog.RetiredVersion) bool {
+		counts[r.ByPublisher]++
+		return counts[r.ByPublisher] > catalog.MaxRetired
+	})
+	slices.Reverse(c.Retired)
 }
 
 // takeBackWithdrawal undoes the withdrawal of a name, if the entry that is about to be listed is the one that was withdrawn. The
@@ -105,7 +112,9 @@ func mergeRetired(base, ours, theirs catalog.Catalog) (merged []catalog.RetiredV
 	}
 	for _, r := range slices.Concat(theirs.Retired, ours.Retired) {
 		r.WithdrawnIn = cmp.Or(standingWithdrawal(r.Manifest, theirs, ours), standingWithdrawal(r.Manifest, ours, theirs))
-		merged = union(merged, r)
+		if !slices.ContainsFunc(merged, func(other catalog.RetiredVersion) bool { return other.Manifest == r.Manifest }) {
+			merged = append(merged, r)
+		}
 	}
 	return merged
 }

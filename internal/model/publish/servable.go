@@ -34,16 +34,23 @@ func (f *Folder) Servable(s Snapshot, seed wire.PeerID, hasFiles func(manifest.H
 			away = append(away, m.Manifest)
 		}
 	}
+	away = withPartners(s.Catalog, away)
 	envelope = s.Envelope
 	if len(away) > 0 && slices.Equal(s.Catalog.Seeds, []wire.PeerID{seed}) {
 		// A version that was published after the snapshot waits too, since the seed has yet to open its files.
 		mustWait := func(m catalog.Model) bool {
 			return slices.Contains(away, m.Manifest) || !hasHeardOf(s.Catalog, m)
 		}
-		// If no interim catalogue can be signed, the other changes go out with the rest, since one may be a ban.
-		if interim, heldBack, err := f.interim(mustWait); err == nil && heldBack != nil {
+		switch interim, heldBack, err := f.interim(mustWait); {
+		case heldBack == nil:
+		case err == nil:
 			envelope = interim
 			waiting = fmt.Errorf("the swarm keeps the earlier version of %s until the new one's files are back", strings.Join(heldBack, " and "))
+		default: // Everything waits then, unless that might be a ban or a withdrawal.
+			if theirs := newestOf(f.copies(), s.Catalog.Root); theirs.Nonce == s.Catalog.Nonce && theirs.Epoch == s.Catalog.Epoch && theirs.Version > 0 {
+				envelope = theirs.Envelope
+				waiting = fmt.Errorf("no change is announced, because the new files of %s are away, and no catalogue can be saved without them: %w", strings.Join(heldBack, " and "), err)
+			}
 		}
 	}
 

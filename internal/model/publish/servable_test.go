@@ -244,3 +244,15 @@ func TestAReplacementStillWaitsWhileACommandIsSaving(t *testing.T) {
 		t.Errorf("the seed announces %q, and takes the folder for a restored one: %v", facts(c), old)
 	}
 }
+
+func TestAReplacementWithoutItsFileWaitsWhenNothingCanBeSaved(t *testing.T) {
+	f := newPublicFolder(t)
+	var seed loneSeed
+	served := publishTiny(t, f, "m", 1)
+	seed.announce(f)
+	_, file := replaceWithFile(t, f)
+	check(t, os.Remove(file), os.Remove(f.signerPath(must(f.Catalog()).Key)))
+	if versionOf(seed.announce(f), "m") != served {
+		t.Error("the replacement has gone out without its file")
+	}
+}

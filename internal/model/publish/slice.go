@@ -36,8 +36,12 @@ type Options struct {
 	Name string
 	// ChunkBytes sets the size of a chunk, as manifest.Options describes.
 	ChunkBytes int
-	// Projector is the NAME@VERSION of the model's projector, which must have been published. It may be empty.
+	// Projector is the NAME@VERSION of the model's projector, which is listed or is given in With. It may be empty.
 	Projector string
+	// Defer, if set, is filled in, and nothing is signed. The caller must close it.
+	Defer *Pending
+	// With, if set, is signed in the same change as the model.
+	With *Pending
 	// Staged has donors copy the model, but offers it to nobody until Release.
 	Staged bool
 	// TrustHTTP allows a model to be read over plain HTTP from outside this machine's own network.
@@ -112,17 +116,18 @@ func (f *Folder) Publish(ctx context.Context, path string, opts Options) (*manif
 	if err != nil {
 		return nil, err
 	}
-	defer s.close()
 	profile, err := opts.profile(ctx, s.manifest)
 	if err != nil {
+		s.close()
 		return nil, err
 	}
 	entry := opts.entry(s.manifest, s.files)
-	return s.manifest, f.update(func(d *draft) error {
+	return s.manifest, signModel(f, opts, func(d *draft) error {
 		if _, err := s.files.CheckUnchanged(); cmp.Or(ctx.Err(), err) != nil {
 			return cmp.Or(ctx.Err(), err)
 		}
 		d.before = append(d.before, func() error { return f.models.saveHashes(s) })
+		d.maxParts = max(d.maxParts, len(s.files))
 		savePaths := func() error { return f.models.savePaths(s) }
 		if _, err := os.Stat(f.models.path(s.manifest.Hash(), filesSuffix)); err == nil {
 			// A running seed may be serving this very model from other files, and must go on doing so
@@ -132,7 +137,7 @@ func (f *Folder) Publish(ctx context.Context, path string, opts Options) (*manif
 			d.before = append(d.before, savePaths)
 		}
 		return d.publish(entry, s.files[0].Metadata, profile, opts.Staged)
-	})
+	}, func(bool) { s.close() })
 }
 
 // checkCanSign finds the usual reasons why a change would be refused, so that they are not discovered

@@ -129,11 +129,17 @@ func (f *Folder) Snapshot() (Snapshot, error) {
 
 // publishCommand returns the command that publishes a model's file again, and changes nothing else about it.
 func publishCommand(c catalog.Catalog, m catalog.Model) string {
+	if i := slices.IndexFunc(c.All(), func(model catalog.Model) bool { return isProjectorOf(m, model) }); i >= 0 {
+		m = c.All()[i]
+	}
 	where := "FILE"
 	if m.URL != "" {
 		where = "URL"
 	}
 	command := "kestrel publish " + where + " --name " + m.Name
+	if m.Facts.Projector != "" {
+		command += " --mmproj PROJECTOR"
+	}
 	if c.IsStaged(m.ID()) {
 		command += " --staged"
 	}

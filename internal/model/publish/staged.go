@@ -33,7 +33,10 @@ func (d *draft) publish(entry catalog.Model, metadata gguf.Metadata, profile pop
 func (f *Folder) Stage(m *manifest.Manifest, profile popularity.Profile, address string) error {
 	entry := catalog.Entry(m)
 	entry.URL = address
-	return f.update(func(d *draft) error { return d.publish(entry, nil, profile, true) })
+	return f.update(func(d *draft) error {
+		d.maxParts = len(m.FileBytes())
+		return d.publish(entry, nil, profile, true)
+	})
 }
 
 // Release offers a staged model to chatters, in place of any model with the same name. It refuses if the version that is staged is
@@ -76,7 +79,7 @@ func (f *Folder) Unstage(name string) error {
 func (d *draft) cancel(name string) {
 	entry, _ := d.StagedNamed(name)
 	if _, known := d.RetiredVersion(entry.Manifest); !known {
-		d.Retired = append(d.Retired, catalog.RetiredVersion{Name: name, Manifest: entry.Manifest, WithdrawnIn: d.Version})
+		d.Retired = append(d.Retired, catalog.RetiredVersion{Name: name, Manifest: entry.Manifest, WithdrawnIn: d.Version, ByPublisher: entry.Publisher != ""})
 	}
 	d.unstage(name)
 }
@@ -104,6 +107,8 @@ func (d *draft) settleDropped(base, ours, theirs catalog.Catalog) []catalog.Reti
 		switch stands, chosen := d.folder.releaseStands[m.Name]; {
 		case stands && !cancelled:
 			d.conflicts = append(d.conflicts, dispute+". It stays released.")
+		case stands:
+			d.refusal = fmt.Errorf("nothing was changed: %s, and a cancellation stands. Run catch-up without --keep-release %s, and then publish that version's file", dispute, m.Name)
 		case chosen, cancelled, neverConfirmed:
 			d.conflicts = append(d.conflicts, dispute+". The release is taken back. To make it again, publish that version's file.")
 			retired = slices.DeleteFunc(retired, func(r catalog.RetiredVersion) bool { return r.Manifest == m.Manifest })
@@ -187,7 +192,15 @@ func mergeStaged(base, ours, theirs, joined catalog.Catalog) (staged []catalog.M
 			mergeTexts(&m, onlyStaged(base), onlyStaged(ours), onlyStaged(theirs))
 		}
 		_, retired := joined.RetiredVersion(m.Manifest)
-		_, stagedThoughRetired := side.RetiredVersion(m.Manifest)
+		stagesAgain := func(c catalog.Catalog) bool {
+			_, retiredThere := c.RetiredVersion(m.Manifest)
+			return retiredThere && c.IsStaged(m.ID())
+		}
+		isDropped := func(c catalog.Catalog) bool {
+			_, retiredThere := c.RetiredVersion(m.Manifest)
+			return retiredThere && !c.IsStaged(m.ID())
+		}
+		stagedThoughRetired := stagesAgain(side) || (!isDropped(ours) && !isDropped(theirs))
 		if !joined.IsReleased(m.ID()) && (!retired || stagedThoughRetired) {
 			staged = append(staged, m)
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -64,6 +65,9 @@ func withServersOf(successors, c catalog.Catalog) catalog.Catalog {
 func SuccessorKey(path string) (catalog.Signer, error) {
 	key, err := loadKey(path)
 	if errors.Is(err, fs.ErrNotExist) {
+		if err := CheckKeepsSecrets(filepath.Dir(path)); err != nil {
+			return key, err
+		}
 		key = catalog.NewSigner()
 		err = saveKey(path, key)
 	}
@@ -80,6 +84,29 @@ type Takeover struct {
 	Tracker  wire.Peer
 	Seed     wire.PeerID
 	SeedAddr string
+}
+
+// keepPublicInvite gives a successor's folder a ticket for the public invite, or else an invite for the operator's own use.
+func (d *draft) keepPublicInvite(joinedWith catalog.Signer) error {
+	tickets := d.folder.tickets
+	if _, err := tickets.publicInvite(d.Catalog); err == nil && d.PublicTicket != (catalog.Key{}) {
+		return nil
+	}
+	if !d.HasPublicInvite() || d.PublicTicket == (catalog.Key{}) {
+		_, err := d.admit(OperatorInvite)
+		return err
+	}
+	ticket := joinedWith
+	if ticket.Key() != d.PublicTicket {
+		ticket = catalog.NewSigner()
+		d.FormerPublicTickets = append(d.FormerPublicTickets, d.PublicTicket)
+		d.PublicTicket = ticket.Key()
+		d.Invites = union(d.Invites, ticket.Key())
+	}
+	d.before = append(d.before, func() error { // An interrupted try may have left a ticket that was never listed.
+		return errors.Join(removeIfThere(tickets.path(PublicInvite)), tickets.save(PublicInvite, ticket))
+	})
+	return nil
 }
 
 // TakeOver makes dir the operator's folder of a swarm that has named a successor. Models, bans and invites stay as they are. It can be
@@ -105,9 +132,8 @@ func TakeOver(dir string, t Takeover) (*Folder, error) {
 		return nil, err
 	}
 	return f, f.update(func(d *draft) error {
-		if _, err := f.tickets.load(PublicInvite); err != nil && t.Ticket.Private() != nil && t.Ticket.Key() == d.PublicTicket {
-			d.before = append(d.before, func() error { return f.tickets.save(PublicInvite, t.Ticket) })
-		} else if _, err := d.admit(OperatorInvite); err != nil {
+		d.before = append(d.before, func() error { return f.tickets.noteLost(catalog.Catalog{}, d.parent) })
+		if err := d.keepPublicInvite(t.Ticket); err != nil {
 			return err
 		}
 		d.removeSeeds(d.Seeds...)

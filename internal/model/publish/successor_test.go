@@ -141,3 +141,17 @@ func TestASuccessorThatMissedATheftKeepsTheSwarmsSideAndItsServer(t *testing.T) 
 		t.Errorf("the swarm's side has changed by %q", changes(must(f.Catalog()), c))
 	}
 }
+
+func TestASuccessorWithANamedInviteCanOfferAndRevokeThePublicOne(t *testing.T) {
+	f := newPublicFolder(t)
+	former := must(f.NamedInvite(PublicInvite)).Ticket.Key()
+	heir := must(takeOver(t, f, appointed(t, f)))
+	offered := must(heir.NamedInvite(PublicInvite)).Ticket.Key()
+	if c := must(heir.Catalog()); !c.Honours(former) || !c.Honours(offered) {
+		t.Error("one of the two public invites does not work")
+	}
+	check(t, heir.Revoke(PublicInvite))
+	if c := must(heir.Catalog()); c.Honours(former) || c.Honours(offered) {
+		t.Error("one of the two has outlasted the revocation")
+	}
+}

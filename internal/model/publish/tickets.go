@@ -77,6 +77,18 @@ func (t ticketDir) path(name string) string {
 	return filepath.Join(string(t), name+ticketSuffix)
 }
 
+func (t ticketDir) batchPath() string { return filepath.Join(string(t), batchFile) }
+
+// countMissing returns how many of these names have no ticket yet.
+func (t ticketDir) countMissing(names []string) (missing int) {
+	for _, name := range names {
+		if _, err := os.Stat(t.path(name)); err != nil {
+			missing++
+		}
+	}
+	return missing
+}
+
 // next returns the ticket that is to replace the one with a name, if c lists it.
 func (t ticketDir) next(c catalog.Catalog, name string) (catalog.Signer, bool) {
 	ticket, err := loadKey(t.path(name) + nextTicketSuffix)

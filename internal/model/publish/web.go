@@ -87,14 +87,15 @@ func (f *Folder) PublishURL(ctx context.Context, address string, open func(addre
 	}
 	entry := opts.entry(model.manifest, model.headers)
 	entry.URL = model.firstFileURL
-	err = f.update(func(d *draft) error {
+	return entry, signModel(f, opts, func(d *draft) error {
 		d.before = append(d.before, func() error { return f.models.saveManifest(model.manifest) })
+		d.maxParts = max(d.maxParts, len(model.manifest.FileBytes()))
 		return cmp.Or(ctx.Err(), d.publish(entry, model.headers[0].Metadata, profile, opts.Staged))
+	}, func(signed bool) {
+		if signed {
+			discardCheckpoints()
+		}
 	})
-	if err == nil {
-		discardCheckpoints()
-	}
-	return entry, err
 }
 
 // A webModel is the result of reading and hashing a model on a web server once.
