@@ -76,6 +76,13 @@ func TestADriveWithoutPermissionsGetsNoSecret(t *testing.T) {
 		return nil
 	})
 	newMachine(t).withoutPermissions().begin("init", "127.0.0.1:1").fail("keeps no permissions")
+	m.begin("successor").fail("keeps no permissions")
+	s.seed.kill()
+	s.tracker.kill()
+	s.operator.withoutPermissions()
+	s.operator.begin("rotate-key", "--stolen").fail("keeps no permissions")
+	s.operator.begin("invite", "alice").fail("keeps no permissions")
+	s.operator.run("ban", "198.51.100.0/24")
 }
 
 func TestAStartThatCannotReachItsSecretsKeepsTheNodesKey(t *testing.T) {

@@ -30,7 +30,11 @@ func TestVouchingForTheDonorsWhoAreThereMakesRoomForANewModel(t *testing.T) {
 	wantWords(t, s.operator.run("status"), "kestrel enrol --present", "VOUCHED FOR", "CLAIMED")
 
 	s.operator.begin("enrol", "--present", "192.0.2.0/24").fail("192.0.2.0/24", "not the id or the network")
-	listed := strings.Fields(s.operator.run("enrol", "--present"))
+	s.operator.begin("enrol", "--present").fail("nobody was enrolled", "--all", " slices")
+	if s.catalog().Enrols() {
+		t.Error("donors were trusted without being shown first")
+	}
+	listed := strings.Fields(s.operator.run("enrol", "--present", "--all"))
 	s.await("both models have their copies", func(status wire.Status) bool {
 		return status.Enrolled == donors && status.Donors == donors && min(status.Models[0].MinCopies, status.Models[1].MinCopies) >= wire.Floor
 	})

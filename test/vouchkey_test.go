@@ -24,7 +24,7 @@ func TestAVouchedDonorsOwnKeyIsNoInvite(t *testing.T) {
 	if status := s.operator.run("status"); strings.Contains(status, "--present") {
 		t.Errorf("with half of the room free, status suggests trusting whoever is there:\n%s", status)
 	}
-	s.operator.run("enrol", "--present")
+	s.operator.run("enrol", "--present", "--all")
 	s.await("the donor counts", func(status wire.Status) bool { return status.Enrols && status.Donors == 1 })
 	s.operator.run("invite", "--revoke", "public")
 	revoke := s.operator.begin("invite", "--revoke", "bob")

@@ -38,5 +38,6 @@ Until you set them, they are taken from the GGUF file. They are kept when you pu
 	}
 	cmd.Flags().StringVar(&given.Description, "description", "", "one line of `text` that says what the model is for")
 	cmd.Flags().StringVar(&given.License, "license", "", "the `name` of the model's licence, or its URL")
+	declareDropOlder(cmd)
 	return cmd
 }

@@ -8,12 +8,13 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func newEnrolCommand(env *environment) *cobra.Command {
-	var remove, everyone, present bool
+	var remove, everyone, present, all bool
 	var from string
 	cmd := &cobra.Command{
 		Use:     "enrol [NAME]",
@@ -26,8 +27,9 @@ invite is public, because a stranger with no disk can pose as many donors.
 Until you say whom you trust, no donor deletes a spare copy to make room for one that is needed more, and so
 donors keep fewer spare copies. If you trust all who have an invite, say so with --everyone.
 
---present vouches for the donors who are in the swarm now, and they need no new invites. It takes them all,
-unless you list some ids or networks, as kestrel peers shows them.
+--present vouches for the donors who are in the swarm now, and they need no new invites. List their ids or
+networks, as kestrel peers shows them, or it shows them all and asks. Name only donors whom you know: others
+delete their copies on an enrolled donor's word.
 
 Once any donor is enrolled, only enrolled donors count toward the three copies that each slice needs, and only
 their copies allow another donor to delete one. Other donors still store copies and upload them. So enrol at
@@ -40,7 +42,10 @@ kestrel invite --list.`,
 		Args:    cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if present {
-				return enrolPresent(cmd.Context(), env, args)
+				return enrolPresent(cmd.Context(), env, args, all)
+			}
+			if all {
+				return errors.New("--all goes with --present")
 			}
 			if needsName := !everyone && from == ""; needsName != (len(args) == 1) {
 				return errors.New("usage: kestrel enrol NAME, or kestrel enrol --everyone, or kestrel enrol --from FILE")
@@ -62,7 +67,7 @@ kestrel invite --list.`,
 				if err := unenrol(cmd.Context(), env, folder, args[0]); err != nil {
 					return err
 				}
-				return reportEnrolment(cmd.Context(), env, folder)
+				return errors.Join(reportEnrolment(cmd.Context(), env, folder), publish.CheckNoNamesake(folder, args[0], catalog.Catalog.IsEnrolled))
 			}
 			invite, err := folder.Enrol(args[0])
 			if err != nil {
@@ -78,6 +83,8 @@ kestrel invite --list.`,
 	cmd.Flags().BoolVar(&everyone, "everyone", false, "trust every donor, so that spare copies are deleted on any three donors' word; only for a swarm with no strangers")
 	cmd.Flags().StringVar(&from, "from", "", "enrol every name in this `file`, one to a line, and print each one's invite; - is standard input")
 	cmd.Flags().BoolVar(&present, "present", false, "enrol the donors who are in the swarm now, or those of them whose ids or networks you list")
+	cmd.Flags().BoolVar(&all, "all", false, "with --present, enrol every donor who is here without asking, strangers too")
+	declareDropOlder(cmd)
 	cmd.MarkFlagsMutuallyExclusive("present", "from", "everyone")
 	cmd.MarkFlagsMutuallyExclusive("present", "from", "remove")
 	env.declareJSON(cmd)

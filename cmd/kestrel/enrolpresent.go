@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
@@ -16,7 +17,8 @@ import (
 )
 
 // enrolPresent enrols the donors that are in the swarm now, by their ids. If any ids or networks are given, it takes only those.
-func enrolPresent(ctx context.Context, env *environment, only []string) error {
+// Otherwise it asks first, unless all is true.
+func enrolPresent(ctx context.Context, env *environment, only []string, all bool) error {
 	folder, err := env.openToSign(ctx)
 	if err != nil {
 		return err
@@ -37,6 +39,11 @@ func enrolPresent(ctx context.Context, env *environment, only []string) error {
 	if len(donors) == 0 {
 		return errors.New("no donor is here that keeps slices and is not yet enrolled")
 	}
+	if len(only) == 0 && !all {
+		if err := confirmDonors(ctx, env, donors); err != nil {
+			return err
+		}
+	}
 	var ids []wire.PeerID
 	for _, d := range donors {
 		ids = append(ids, d.ID)
@@ -54,6 +61,20 @@ func enrolPresent(ctx context.Context, env *environment, only []string) error {
 			fmt.Fprintf(w, "%v\t%v\t%d\n", catalog.Key(d.ID.VouchKey()), d.Network, d.Slices)
 		}
 	})
+}
+
+// confirmDonors shows the donors that are about to be trusted, and returns an error unless the operator agrees.
+func confirmDonors(ctx context.Context, env *environment, donors []wire.Member) error {
+	env.note("These donors are here. Others will delete their copies on an enrolled donor's word, so enrol no stranger.")
+	for _, d := range donors {
+		env.note("  %x in %v, with %d slices", d.ID[:], d.Network, d.Slices)
+	}
+	if env.canAsk() {
+		if answer, _ := env.ask(ctx, "Do you know and trust them all? [y/N] "); strings.HasPrefix(answer, "y") {
+			return nil
+		}
+	}
+	return errors.New("nobody was enrolled; list the ids or networks of those whom you trust after `kestrel enrol --present`, or add --all")
 }
 
 // unenrolledDonors asks a tracker for the donors that `enrol --present` may take.

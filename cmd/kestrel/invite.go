@@ -30,7 +30,7 @@ addresses. It then has the address of their own donor too, if that is running.
 With --publishes, the invite's holder can publish, replace and withdraw the models with those names, from their
 own machine. Your kestrel host signs for them, so it must be running. Their models stay if you revoke the invite.
 
-To revoke an invite whose name this machine has lost, give its key from --list, or the invite itself.
+For --revoke or --publishes, if this machine has lost an invite's name, give its key from --list, or the invite itself.
 
 Revoking an invite locks out everyone who uses it, until they join with another. They keep their data. No
 invite can be worked out from another. The exception is the public invite of a swarm that an earlier version
@@ -53,15 +53,16 @@ made. There, --revoke asks you to revoke the public invite first.`,
 				return printPublicInvite(cmd.Context(), env)
 			}
 			if cmd.Flags().Changed("publishes") {
-				return makeInvite(cmd.Context(), env, func(f *publish.Folder) (catalog.Invite, error) { return publish.AllowPublisher(f, args[0], publishes) })
+				return allowPublisher(cmd.Context(), env, args[0], publishes)
 			}
-			return makeInvite(cmd.Context(), env, func(f *publish.Folder) (catalog.Invite, error) { return f.NamedInvite(args[0]) })
+			return makeInvite(cmd.Context(), env, args[0])
 		},
 	}
 	cmd.Flags().BoolVar(&revoke, "revoke", false, "revoke the invite with this name")
 	cmd.Flags().BoolVar(&list, "list", false, "list the invites' names")
 	cmd.Flags().BoolVar(&leaveOpen, "leave-open", false, "revoke an invite although its users may still get in, by working out the public one")
 	cmd.Flags().StringSliceVar(&publishes, "publishes", nil, "let this invite's holder publish under these `names`, which may end in *; '' takes that back")
+	declareDropOlder(cmd)
 	cmd.MarkFlagsMutuallyExclusive("revoke", "list", "publishes")
 	env.declareJSON(cmd)
 	return cmd
@@ -101,16 +102,44 @@ func passOnInvite(ctx context.Context, env *environment) error {
 	return reportInvite(env, invite)
 }
 
-func makeInvite(ctx context.Context, env *environment, from func(*publish.Folder) (catalog.Invite, error)) error {
+func makeInvite(ctx context.Context, env *environment, name string) error {
 	folder, err := env.openToSign(ctx)
 	if err != nil {
 		return err
 	}
-	invite, err := from(folder)
+	invite, err := folder.NamedInvite(name)
 	if err != nil {
 		return err
 	}
 	announceCatalog(ctx, env, folder)
+	invite.Members = env.dir.Members(ctx, folder)
+	return reportInvite(env, invite)
+}
+
+// allowPublisher sets the names under which an invite may publish, and prints the invite if the folder has its ticket.
+func allowPublisher(ctx context.Context, env *environment, name string, patterns []string) error {
+	folder, err := env.openToSign(ctx)
+	if err != nil {
+		return err
+	}
+	was, _ := folder.Catalog() // The change fails by itself if that cannot be read.
+	invite, err := publish.AllowPublisher(folder, name, patterns)
+	if err != nil {
+		return err
+	}
+	announceCatalog(ctx, env, folder)
+	if len(patterns) == 0 {
+		mayPublish := func(c catalog.Catalog, key catalog.Key) bool { return c.Lists(key) && c.Publishers[key] != "" }
+		if err := publish.CheckNoNamesake(folder, name, mayPublish); err != nil {
+			return err
+		}
+	}
+	if invite.Ticket.Private() == nil {
+		return env.report(map[string][]string{"publishes": patterns}, func(io.Writer) {})
+	}
+	if !was.Lists(invite.Ticket.Key()) {
+		noteNamelessInvites(env, folder)
+	}
 	invite.Members = env.dir.Members(ctx, folder)
 	return reportInvite(env, invite)
 }
@@ -132,6 +161,9 @@ func revokeInvite(ctx context.Context, env *environment, name string, leaveOpen 
 		return err
 	}
 	announceCatalog(ctx, env, folder)
+	if err := publish.CheckNoNamesake(folder, name, catalog.Catalog.Lists); err != nil {
+		return err
+	}
 	noteNamelessInvites(env, folder)
 	c, err := folder.Catalog()
 	if err != nil {

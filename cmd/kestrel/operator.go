@@ -30,6 +30,7 @@ func (env *environment) openWithSwarm(ctx context.Context) (*publish.Folder, *da
 	if !runsNodes(env.cmd) {
 		folder = folder.WithCheck(env.checkUnpaused) // A pause that began a moment ago has kept the trackers from being asked.
 	}
+	folder = publish.WithConsent(folder, func(reason error) error { return consentToDropOlder(ctx, env, swarm, reason) })
 	return folder.WithWarnings(func(err error) { env.note("The change is signed, but %v.", err) }), swarm, nil
 }
 

@@ -33,8 +33,8 @@ func newPublishCommand(env *environment) *cobra.Command {
 signs their hashes. A running swarm offers a new model at once, and a new version as soon as the seed can serve
 it. The seed serves from FILE itself, so leave the file where it is. For a model in several parts, name any one.
 
-For a model that sees pictures, give its projector with --mmproj, as a file or a URL. That is published as
-NAME-mmproj, and a volunteer fetches it only when a chat first has a picture.
+For a model that sees pictures, give its projector with --mmproj, as a file or a URL. That is published in the
+same change, as NAME-mmproj, and a volunteer fetches it only when a chat first has a picture.
 
 With --staged, donors copy the model, but nobody is offered it until you run kestrel release. Any version that
 it is to replace goes on answering. It is no secret meanwhile: donors can read what they hold.
@@ -72,6 +72,7 @@ running on its machine, which serves the weights. It can also release and withdr
 			if err != nil {
 				return err
 			}
+			was, _ := folder.Catalog() // Publishing reports a catalogue that cannot be read.
 			m, err := p.publish(cmd.Context(), folder, args[0])
 			if err != nil {
 				return err
@@ -90,6 +91,10 @@ running on its machine, which serves the weights. It can also release and withdr
 					fmt.Fprintf(w, "Published %s: %s in %d slices. `kestrel status` shows when donors hold enough copies of it.\n",
 						m.Name, units.Bytes(m.Bytes), m.Slices)
 				}
+				if replaced, had := was.Named(m.Name); had && replaced.Manifest != m.Manifest && !p.staged {
+					fmt.Fprintln(w, "Donors give up their copies of the version that this replaces wherever the new one needs the room, so its file may become the only copy. "+
+						"Keep that file until you run `kestrel discard`.")
+				}
 				if m.URL != "" {
 					fmt.Fprintf(w, "Its weights come from %s.\n", m.URL)
 				}
@@ -98,6 +103,7 @@ running on its machine, which serves the weights. It can also release and withdr
 	}
 	p.declare(env, cmd)
 	cmd.Flags().BoolVar(&p.staged, "staged", false, "let donors copy the model, but offer it to nobody until kestrel release")
+	declareDropOlder(cmd)
 	env.declareJSON(cmd)
 	return cmd
 }
@@ -110,9 +116,13 @@ type publisher struct {
 	profile   profileFlags
 	trustHTTP bool
 	staged    bool
-	// isProjector means that the file must be a projector, and projector is the NAME@VERSION of the model's.
-	isProjector bool
-	projector   string
+	// withoutProjector means that the model may replace one that has a projector.
+	withoutProjector bool
+	// deferInto is set if the file must be a projector, which is then not signed yet.
+	deferInto *publish.Pending
+	// pendingProjector is the model's projector, and projector is its NAME@VERSION.
+	pendingProjector *publish.Pending
+	projector        string
 }
 
 func (p *publisher) declare(env *environment, cmd *cobra.Command) {
@@ -121,6 +131,7 @@ func (p *publisher) declare(env *environment, cmd *cobra.Command) {
 	cmd.Flags().Var(&p.chunk, "chunk", "the size of each chunk, which is the unit that peers request and verify (default 256KiB)")
 	hideZeroDefaults(cmd, "chunk")
 	cmd.Flags().BoolVar(&p.trustHTTP, "trust-http", false, "sign a model that comes over plain HTTP from outside this machine's own network")
+	cmd.Flags().BoolVar(&p.withoutProjector, "no-mmproj", false, "replace a model that sees pictures with one that does not")
 	p.profile.declare(cmd)
 	env.node.engine.declare(cmd)
 	env.node.engine.declareProjector(cmd)
@@ -146,16 +157,19 @@ func (p *publisher) publishOne(ctx context.Context, folder *publish.Folder, wher
 	var roomChecked sync.Once
 	var before *wire.Status
 	var replaces string
+	var blinds error
 	was, _ := folder.Catalog() // Publishing reports a catalogue that cannot be read.
 	m, err := node.Publish(ctx, folder, where, publish.Options{
 		Name: p.name, ChunkBytes: int(p.chunk), Profiler: profiler, TrustHTTP: p.trustHTTP, Staged: p.staged, Projector: p.projector,
-		Allow: download.Allow, Received: download.Receive,
+		Defer: p.deferInto, With: p.pendingProjector, Allow: download.Allow, Received: download.Receive,
 		Check: func(ctx context.Context, model gguf.Model) error {
 			switch err := model[0].CheckProjector(); {
-			case p.isProjector:
+			case p.deferInto != nil:
 				return err
 			case err == nil:
 				return errors.New("the file is a projector; give the model's main GGUF file, and this one after --mmproj")
+			case blinds != nil:
+				return blinds
 			}
 			// Such a model is still published, since volunteers may have a newer kestrel, and can export it for other programs.
 			if err := checkArchitecture(model); err != nil && !warned {
@@ -168,6 +182,7 @@ func (p *publisher) publishOne(ctx context.Context, folder *publish.Folder, wher
 			return nil
 		},
 		Sized: func(name string, bytes int64) {
+			blinds = p.checkKeepsSight(was, name)
 			replaces = name
 			if p.staged { // It replaces only a staged version.
 				replaces = placement.StagedName(name)

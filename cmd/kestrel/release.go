@@ -129,7 +129,7 @@ func awaitCopies(ctx context.Context, env *environment, m catalog.Model) error {
 		if err != nil || !c.IsStaged(m.ID()) {
 			return err
 		}
-		if current, _ := c.Named(m.Name); current.Manifest != toReplace.Manifest {
+		if current, _ := c.Named(m.Name); current.Manifest != toReplace.Manifest || !slices.Equal(retiredOf(c, m.Name), retiredOf(atFirst, m.Name)) {
 			return fmt.Errorf("nothing was released, because %s has been published or withdrawn meanwhile; to release the staged version all the same, run `kestrel release %[1]s`", m.Name)
 		}
 		// A swarm that is ahead of the folder may have released or cancelled the version, which then gets no copies as a staged one.
@@ -147,6 +147,11 @@ func awaitCopies(ctx context.Context, env *environment, m catalog.Model) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// retiredOf returns the retired versions of a name. They show a change that has been undone again.
+func retiredOf(c catalog.Catalog, name string) []catalog.RetiredVersion {
+	return slices.DeleteFunc(slices.Clone(c.Retired), func(r catalog.RetiredVersion) bool { return r.Name != name })
 }
 
 // askOwnTracker returns the status of the swarm that is run from this data folder.

@@ -148,11 +148,19 @@ func replaceStolenFolder(ctx context.Context, env *environment, folder *publish.
 		env.note("The tracker at %s is still trusted. If the thief may have its key, run: kestrel trackers --remove %x", strings.Join(t.Addrs, " "), t.ID[:])
 	}
 	env.note("%s", afterStolenFolder)
-	if c, err := folder.Catalog(); err == nil && c.HasPublicInvite() {
+	c, _ := folder.Catalog() // It has just been saved.
+	for _, m := range c.All() {
+		if m.Publisher != "" {
+			env.note("%s@%.12s was published with a publisher's invite, which the thief has had too. Withdraw it unless its publisher knows that version.", m.Name, m.Manifest)
+		}
+	}
+	if c.HasPublicInvite() {
 		env.note("The thief has the public invite too, and it still works. If the swarm is for invited people only, run `kestrel invite --revoke public`.")
 	}
-	if _, err := os.Stat(filepath.Join(env.dir.Operator(), publish.RootFile)); err == nil {
-		env.note("The root key is in the data folder. If the thief has that too, nothing can shut them out, and you must start a new swarm.")
+	for _, path := range []string{filepath.Join(env.dir.Operator(), publish.RootFile), successorKeyPath(env, c.Root)} {
+		if _, err := os.Stat(path); err == nil {
+			env.note("The root key is in the data folder, as %s. If the thief has that too, nothing can shut them out, and you must start a new swarm.", path)
+		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,7 @@ func newSubmitter(ctx context.Context, env *environment) (*submitter, error) {
 	if err := env.checkOnline(); err != nil {
 		return nil, err
 	}
-	s := &submitter{env: env, invite: invite}
+	s := &submitter{env: env, invite: env.dir.WithKnownTrackers(invite)}
 	heard, err := s.askTrackers(ctx)
 	switch {
 	case err != nil:
@@ -65,10 +66,15 @@ func (s *submitter) askTrackers(ctx context.Context) (node.Heard, error) {
 
 // submit has a change signed, and waits until a tracker has it.
 func (s *submitter) submit(ctx context.Context, submission publish.Submission) error {
-	version, err := hosting.Submit(ctx, s.invite, s.swarm.DialableSeeds(), submission)
+	version, err := hosting.Submit(ctx, s.invite, hosting.SignersFirst(s.swarm), submission)
 	ctx, cancel := context.WithTimeoutCause(ctx, time.Minute, errors.New("the change is signed, but no tracker has heard of it yet; run the command again later"))
 	defer cancel()
-	for err == nil && s.swarm.Version < version {
+	// While a replacement waits, trackers get an earlier version than the folder's, which has the change all the same.
+	hasEffect := func() bool {
+		id := submission.Entry.ID()
+		return (submission.Action == publish.Stage && s.swarm.IsStaged(id)) || (submission.Action == publish.Release && s.swarm.IsReleased(id))
+	}
+	for err == nil && s.swarm.Version < version && !hasEffect() {
 		if !ctxtime.Sleep(ctx, time.Second/2) {
 			return context.Cause(ctx)
 		}
@@ -90,13 +96,24 @@ func (s *submitter) publish(ctx context.Context, p *publisher, path string) erro
 		return fmt.Errorf("this invite may not publish %q; the operator has allowed it %q", p.name, s.swarm.Publishers[s.invite.Ticket.Key()])
 	}
 	staging, err := s.prepare(ctx, p, path)
-	if err == nil {
-		err = s.submit(ctx, staging)
-	}
 	if err != nil {
 		return err
 	}
 	m := staging.Entry
+	if _, err := s.askTrackers(ctx); err != nil { // Hashing may have taken an hour.
+		return err
+	}
+	wasReleased := s.swarm.IsReleased(m.ID())
+	switch staged, isStaged := s.swarm.StagedNamed(m.Name); {
+	case wasReleased && p.staged:
+		return fmt.Errorf("this version of %s cannot be staged, because it has been released already", m.Name)
+	case isStaged && staged.Manifest != m.Manifest && !wasReleased && !p.staged:
+		return fmt.Errorf("a publisher's version is staged on its way out, and that would cancel %s@%.12s, which is staged now; "+
+			"first run `kestrel release %[1]s`, or `kestrel withdraw --staged %[1]s`", m.Name, staged.Manifest)
+	}
+	if err := s.submit(ctx, staging); err != nil {
+		return err
+	}
 	err = withChatter(ctx, s.env, func(c control.Chatter) error {
 		defer progress.NewLine(s.env.stderr).Work(ctx, "importing", c.Progress)()
 		_, err := c.Import(ctx, fmt.Sprintf("%s@%.12s", m.Name, m.Manifest), path)
@@ -108,7 +125,7 @@ func (s *submitter) publish(ctx context.Context, p *publisher, path string) erro
 	done := "Staged"
 	if !p.staged {
 		done = "Published"
-		if err := s.submit(ctx, publish.Submission{Action: publish.Release, Entry: m}); err != nil {
+		if err := s.release(ctx, m); err != nil {
 			return err
 		}
 	}
@@ -116,6 +133,28 @@ func (s *submitter) publish(ctx context.Context, p *publisher, path string) erro
 		fmt.Fprintf(w, "%s %s: %s in %d slices. Leave the file in place, and `kestrel donate` running, until `kestrel status` shows enough copies.\n",
 			done, m.Name, units.Bytes(m.Bytes), m.Slices)
 	})
+}
+
+// release has a staged version released, once a tracker knows a source for every slice of it.
+func (s *submitter) release(ctx context.Context, m catalog.Model) error {
+	const patience = 90 * time.Second // A donor that has just started holds its imports back for up to a minute.
+	noSource := fmt.Errorf("%s@%.12s stays staged, because no tracker sees a source for all of it. Check that `kestrel donate` is running and admitted here. "+
+		"A machine that has had a private chat uploads nothing that it imports, so publish from another data folder", m.Name, m.Manifest)
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for pause := 50 * time.Millisecond; !s.swarm.IsReleased(m.ID()); pause = min(2*pause, 2*time.Second) {
+		if status, err := node.Status(waiting, s.invite, catalog.NewSigner()); err == nil && hasSources(stagedStatuses(status, m)[0]) {
+			break
+		}
+		if !ctxtime.Sleep(waiting, pause) {
+			return cmp.Or(ctx.Err(), noSource)
+		}
+	}
+	return s.submit(ctx, publish.Submission{Action: publish.Release, Entry: m})
+}
+
+func hasSources(m wire.StagedStatus) bool {
+	return len(m.ByCause) <= int(wire.CauseNoSource) || m.ByCause[wire.CauseNoSource] == 0
 }
 
 // prepare checks, hashes and profiles a model as the operator would, in a swarm that is made for that and deleted again.
@@ -149,6 +188,9 @@ func submitChange(ctx context.Context, env *environment, action publish.Action, 
 	m, staged := s.swarm.StagedNamed(name)
 	if !staged && action == publish.Release {
 		return m, fmt.Errorf("no model named %q is staged; stage one with `kestrel publish FILE --staged`", name)
+	}
+	if action == publish.Release {
+		return m, s.release(ctx, m)
 	}
 	m.Name = name
 	return m, s.submit(ctx, publish.Submission{Action: action, Entry: m})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 )
@@ -30,7 +31,8 @@ The successor runs this command on a machine that has joined the swarm. It print
 The operator gives that key to the same command, with the root key at hand.
 
 The successor can take over at any time, with --take-over and the address of a server. That begins from the
-newest catalogue that any tracker, seed or remembered donor has, and is refused if none answers.
+newest catalogue that any tracker, seed or remembered donor has, and is refused if none answers. Where donors
+are enrolled, most of them must answer, or a tracker that is sure of its catalogue.
 
 The successor then has all of an operator's powers, except that of naming a successor. The first root key can
 end that with --remove, or by naming another. After a takeover, members must then join again with a new
@@ -59,7 +61,7 @@ invite, which undoes whatever the successor has signed and the operator's folder
 				return root.explain(err)
 			}
 			announceCatalog(cmd.Context(), env, folder)
-			if was.Successor != (catalog.Key{}) && was.Successor != key {
+			if remove || (was.Successor != catalog.Key{} && was.Successor != key) {
 				env.note("If the former successor has taken over, members talk only to that one's tracker, and each must run `kestrel join` with a new invite to come back. " +
 					"Check `kestrel trackers` and `kestrel seeds` first. This is the invite as it stands:")
 			}
@@ -68,11 +70,16 @@ invite, which undoes whatever the successor has signed and the operator's folder
 	}
 	cmd.Flags().BoolVar(&remove, "remove", false, "end the successor's appointment")
 	cmd.Flags().StringVar(&takeOver, "take-over", "", "as the successor, run the swarm from this machine, at this `address`")
-	cmd.Flags().BoolVar(&force, "force", false, "take over although no other member answers, from the catalogue that this machine has")
+	cmd.Flags().BoolVar(&force, "force", false, "take over although too few members answer, from the newest catalogue that is in reach")
 	cmd.MarkFlagsMutuallyExclusive("remove", "take-over")
 	root.declare(cmd)
 	env.declareJSON(cmd)
 	return cmd
+}
+
+// successorKeyPath returns where a successor's key is kept until the takeover, which makes it the root key.
+func successorKeyPath(env *environment, swarm catalog.Key) string {
+	return filepath.Join(string(env.dir), "successor-"+swarm.String()+".pem")
 }
 
 // actAsSuccessor prints this machine's key, or takes the swarm over if it is given an address.
@@ -90,7 +97,10 @@ func actAsSuccessor(ctx context.Context, env *environment, address string, force
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(string(env.dir), "successor-"+joined.Root.String()+".pem")
+	path := successorKeyPath(env, joined.Root)
+	if _, c, err := datadir.OperatorsCatalog(env.dir); err == nil && c.Root == joined.Root && c.Appointment != nil {
+		return errors.New("this machine has taken the swarm over already; start `kestrel host`")
+	}
 	if err := os.MkdirAll(string(env.dir), 0o700); err != nil {
 		return err
 	}
@@ -109,19 +119,22 @@ func actAsSuccessor(ctx context.Context, env *environment, address string, force
 		return err
 	}
 	env.note("Asking the swarm for its newest catalogue.")
-	newest, answers, err := hosting.NewestCatalog(ctx, env.dir, joined)
+	survey, err := hosting.SurveySwarm(ctx, env.dir, joined)
 	if err != nil {
 		return err
 	}
-	if answers == 0 && !force {
-		return errors.New("no tracker, seed or donor answers, so this machine may lack the swarm's latest bans and withdrawals, and a takeover would undo them; " +
-			"`kestrel join` with a new invite from any donor, and try again. If every other member is gone, add --force")
+	if survey.Doubt != nil && !force {
+		return fmt.Errorf("%w, so this machine may lack the swarm's latest bans and withdrawals, and a takeover would undo them; "+
+			"`kestrel join` with a new invite from any donor, and try again. If the others are gone or out of reach, add --force", survey.Doubt)
 	}
-	folder, err := hosting.TakeOver(ctx, env.dir, joined, newest, key, address)
+	folder, err := hosting.TakeOver(ctx, env.dir, joined, survey.Envelope, key, address)
 	if err != nil {
 		return err
 	}
-	env.note("You run this swarm now, and %s is your root key. Start `kestrel host`, which names the models to publish again; `kestrel export` saves their files. "+
+	if err := errors.Join(os.Remove(path), durable.SyncDir(string(env.dir))); err != nil {
+		env.note("Delete %s, which is a second copy of your root key: %v.", path, err)
+	}
+	env.note("You run this swarm now, and your key is now %s, the root key: back it up, and move it off this server. Start `kestrel host`, which names the models to publish again; `kestrel export` saves their files. "+
 		"Then run `kestrel join` here with this invite, so that your own donor follows too:", folder.RootPath())
 	return reportOwnInvite(env, folder)
 }

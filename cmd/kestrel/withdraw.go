@@ -13,7 +13,8 @@ func newWithdrawCommand(env *environment) *cobra.Command {
 		Short: "Remove a model from your swarm",
 		Long: `Withdraw tells the swarm to stop serving a model. Its GGUF file is not deleted, and people who have chatted
 with it keep what they downloaded. Donors keep it too, so you can undo a mistake by publishing the file
-again. Where they need the room they keep only what nobody trusted still has, which "kestrel discard" gives up.
+again. Donors that you trust keep three copies of it among themselves, where they have room, until you run
+"kestrel discard".
 
 If the model has both a released and a staged version, the released one is withdrawn, unless you give --staged.`,
 		Example: "  kestrel withdraw qwen3",
@@ -36,9 +37,6 @@ If the model has both a released and a staged version, the released one is withd
 				withdraw = folder.Unstage
 			}
 			if err := withdraw(args[0]); err != nil {
-				return err
-			}
-			if err := withdrawSpareProjectors(folder); err != nil {
 				return err
 			}
 			noteStaged(env, folder, args[0])

@@ -76,3 +76,11 @@ func (n *Node) gateOf(c catalog.Catalog) network.Gate {
 		return c.Denies(id, addr, catalog.Key(ticket))
 	}
 }
+
+// oldestVersionFor returns what network.Config.OldestVersion is for a node. Only a tracker refuses a program that could not follow the swarm.
+func oldestVersionFor(n *Node) func() int {
+	if n.role != wire.Tracker {
+		return nil
+	}
+	return func() int { return n.metadata.Catalog().NeedsProtocol() }
+}

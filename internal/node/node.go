@@ -140,7 +140,7 @@ func (n *Node) open() error {
 		Key: n.key, Ticket: n.cfg.Invite.Ticket.Private(), Endorsement: n.cfg.Invite.Ticket.Endorsement(), Role: n.role, Listen: n.cfg.Listen,
 		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayCap: n.relayCap,
 		Paused: n.cfg.Paused != "", Pacing: n.cfg.pacing(), Sibling: n.cfg.siblingHost(), Edge: n.cfg.Edge, Log: n.log,
-		Hosting: n.cfg.Hosting, Memory: n.cfg.Memory, Stack: n.cfg.Stack,
+		Hosting: n.cfg.Hosting, Memory: n.cfg.Memory, Stack: n.cfg.Stack, OldestVersion: oldestVersionFor(n),
 	})
 	if err != nil {
 		return fmt.Errorf("cannot listen for peers: %w", err)

@@ -78,9 +78,18 @@ func AskCatalogsUntil(ctx context.Context, invite catalog.Invite, identity catal
 	return askCatalogs(ctx, invite, identity, visitDialTimeout, enough)
 }
 
-// AskReachableCatalogs is like AskCatalogs, but waits only for the trackers that are reached within dialTimeout.
+// AskReachableCatalogs is like AskCatalogs, but waits only for the trackers that are reached within dialTimeout. Once one has
+// answered that has heard from the swarm, the others get as long again.
 func AskReachableCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Signer, dialTimeout time.Duration) (Heard, error) {
-	return askCatalogs(ctx, invite, identity, dialTimeout, func(Heard) bool { return false })
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hurry := sync.OnceFunc(func() { time.AfterFunc(dialTimeout, cancel) })
+	return askCatalogs(ctx, invite, identity, dialTimeout, func(heard Heard) bool {
+		if len(heard.Newest) > 0 || len(heard.Confirmed) > 0 {
+			hurry()
+		}
+		return false
+	})
 }
 
 func askCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Signer, dialTimeout time.Duration, enough func(Heard) bool) (heard Heard, _ error) {
@@ -119,8 +128,8 @@ func askCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Si
 	return heard, nil
 }
 
-// VisitStandIns calls standin.SwapCatalogs for some seeds and donors. It returns the result of each that answers.
-func VisitStandIns(ctx context.Context, ticket catalog.Signer, peers []wire.Peer, version uint64, offered []byte) (envelopes [][]byte, _ error) {
+// VisitStandIns calls standin.Swap for some seeds and donors. It returns the answers by the peers' ids.
+func VisitStandIns(ctx context.Context, ticket catalog.Signer, peers []wire.Peer, version uint64, offered []byte) (map[wire.PeerID]standin.Swapped, error) {
 	const askedAtOnce = 64
 	host, err := temporaryHost("", ticket, nil)
 	if err != nil {
@@ -128,21 +137,22 @@ func VisitStandIns(ctx context.Context, ticket catalog.Signer, peers []wire.Peer
 	}
 	defer host.Close()
 	var mu sync.Mutex
+	answers := make(map[wire.PeerID]standin.Swapped)
 	var asking errgroup.Group
 	asking.SetLimit(askedAtOnce)
 	for _, p := range peers {
 		asking.Go(func() error {
-			envelope, err := standin.SwapCatalogs(ctx, host, p, version, offered)
+			answer, err := standin.Swap(ctx, host, p, version, offered)
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
-				envelopes = append(envelopes, envelope)
+				answers[p.ID] = answer
 			}
 			return nil
 		})
 	}
 	err = asking.Wait()
-	return envelopes, err
+	return answers, err
 }
 
 // swarmsCatalogs returns the seed's own copy of the catalogue, and those of the trackers that answer.

@@ -313,14 +313,28 @@ func (l *link) lookup(ctx context.Context, query *wire.Lookup) [][]wire.Source {
 	return lists
 }
 
-// SwapCatalogs returns a stand-in's catalogue, unverified, or nil if that is no later than a version. It first gives the stand-in
-// the offered one, unless that is nil or too long.
+// Swapped is a stand-in's answer to Swap.
+type Swapped struct {
+	// Envelope is its catalogue, unverified, or nil if that is no later than the version which it was told of.
+	Envelope []byte
+	// Ticket is that of the invite which it has proved.
+	Ticket network.Ticket
+}
+
+// SwapCatalogs is like Swap, but returns only the envelope.
 func SwapCatalogs(ctx context.Context, host *network.Host, peer wire.Peer, version uint64, offered []byte) (envelope []byte, _ error) {
+	answer, err := Swap(ctx, host, peer, version, offered)
+	return answer.Envelope, err
+}
+
+// Swap asks a stand-in for a catalogue that is later than a version. It first gives the stand-in
+// the offered one, unless that is nil or too long.
+func Swap(ctx context.Context, host *network.Host, peer wire.Peer, version uint64, offered []byte) (Swapped, error) {
 	ctx, cancel := context.WithTimeout(ctx, wire.Silence)
 	defer cancel()
 	conn, err := host.Dial(ctx, peer, network.StandIn, network.DialOptions{})
 	if err != nil {
-		return nil, err
+		return Swapped{}, err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	var messages []wire.Message
@@ -328,7 +342,7 @@ func SwapCatalogs(ctx context.Context, host *network.Host, peer wire.Peer, versi
 		messages = append(messages, &wire.Catalog{Envelope: offered})
 	}
 	if err := wire.Write(conn, append(messages, &wire.Attach{Role: wire.Chatter, CatalogVersion: version})...); err != nil {
-		return nil, err
+		return Swapped{}, err
 	}
 	r := wire.NewReader(conn)
 	r.FieldLimit = maxDonorFieldBytes
@@ -336,9 +350,9 @@ func SwapCatalogs(ctx context.Context, host *network.Host, peer wire.Peer, versi
 	for {
 		switch m, err := r.Read(); m := m.(type) {
 		case *wire.Catalog:
-			return m.Envelope, nil
+			return Swapped{m.Envelope, conn.Ticket()}, nil
 		case *wire.State, nil:
-			return nil, err
+			return Swapped{Ticket: conn.Ticket()}, err
 		}
 	}
 }

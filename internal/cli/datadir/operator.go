@@ -55,7 +55,7 @@ func (d Dir) OpenOperatorWithSwarm(ctx context.Context) (*publish.Folder, *Copie
 		return nil, nil, err
 	}
 	copies := &Copies{ctx: ctx, dir: d, folder: folder, mayAsk: func() bool { return true }}
-	return folder.WithCopies(copies.Collect).WithCheck(copies.checkNotCutShort), copies, nil
+	return folder.WithCopies(copies.Collect).WithCheck(func() error { return context.Cause(ctx) }), copies, nil
 }
 
 const (
@@ -76,8 +76,6 @@ type Copies struct {
 	heard   node.Heard
 	askedAt time.Time
 	mayAsk  func() bool
-	// cutShort is the reason why the command ended while the trackers were last asked, or nil if it did not.
-	cutShort error
 }
 
 // AskOnlyIf has the trackers count as silent, and be sent nothing, whenever mayAsk returns false.
@@ -85,12 +83,6 @@ func (c *Copies) AskOnlyIf(mayAsk func() bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.mayAsk = mayAsk
-}
-
-func (c *Copies) checkNotCutShort() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.cutShort
 }
 
 // Collect returns the catalogues that this machine's tracker and seed have saved, and those of the trackers that answer.
@@ -109,7 +101,6 @@ func (c *Copies) Collect() (copies []publish.Copy) {
 	if time.Since(c.askedAt) > askAgainAfter && c.mayAsk() {
 		c.ask(copies)
 		c.askedAt = time.Now()
-		c.cutShort = context.Cause(c.ctx)
 	}
 	for _, envelope := range c.heard.Envelopes {
 		isThis := func(other []byte) bool { return bytes.Equal(other, envelope) }
@@ -143,6 +134,32 @@ func (c *Copies) ask(saved []publish.Copy) {
 	}
 	// A catalogue that is slow to arrive must not pass for a tracker's silence, so only the dial has so short a limit.
 	c.heard, _ = node.AskReachableCatalogs(c.ctx, invite, identity, askTimeout) // A machine that cannot open a socket hears nothing.
+}
+
+// CheckNoOlderMembers returns an error if a tracker speaks a protocol from before catalog.RoomyProtocol, or has a member that does. So it
+// does if the swarm has run, but no tracker answers.
+func (c *Copies) CheckNoOlderMembers() error {
+	invite, err := c.folder.Invite()
+	identity, noSigner := c.folder.Signer()
+	if err != nil || noSigner != nil || len(c.Collect()) == 0 {
+		return errors.Join(err, noSigner)
+	}
+	answered := false
+	for _, tracker := range c.Trackers() {
+		invite.Trackers = []wire.Peer{tracker}
+		status, err := node.Status(c.ctx, invite, identity)
+		if err != nil {
+			continue
+		}
+		answered = true
+		if slices.ContainsFunc(status.Versions, func(v wire.VersionCount) bool { return v.Protocol < catalog.RoomyProtocol }) {
+			return errors.New("some are online")
+		}
+	}
+	if !answered {
+		return errors.New("no tracker can say whether there are any")
+	}
+	return nil
 }
 
 // Answered reports whether any tracker answered when they were last asked.

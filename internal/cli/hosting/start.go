@@ -180,7 +180,7 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		seed.Go(func(ctx context.Context) { starting.awaitWitnesses(ctx, seed) })
 	}
 	if isHost || !folder.MayBeOld() {
-		takeSubmissions(ctx, starting, seed)
+		takeSubmissions(ctx, starting, seed, func() bool { return signsForPublishers(dir, seed.Metadata().Catalog(), id) })
 	}
 	if enlistsNow {
 		return seed, nil
@@ -305,7 +305,9 @@ func AwaitSeed(ctx context.Context, dir datadir.Dir, folder *publish.Folder) (_ 
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	c, _ := folder.Catalog() // The command fails by itself if it cannot read the catalogue.
-	listsAll := func(copied publish.Copy) bool { return copied.Lists(c.Root, c.Models...) }
+	listsAll := func(copied publish.Copy) bool {
+		return copied.Lists(c.Root, c.Models...) && copied.Stages(c.Root, c.Staged...)
+	}
 	isSeeds := func(copied publish.Copy) bool {
 		return slices.Contains(node.CatalogPaths(dir.Node(wire.Seed)), copied.Path)
 	}

@@ -48,6 +48,9 @@ func prepareKey(nodeDir string) (current, next wire.PeerID, err error) {
 	if current, err = node.Identity(nodeDir); err != nil {
 		return current, next, err
 	}
+	if err := publish.CheckKeepsSecrets(nodeDir); err != nil {
+		return current, next, err
+	}
 	key := catalog.NewSigner()
 	text, err := key.PEM()
 	if err != nil {

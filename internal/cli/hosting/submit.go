@@ -13,6 +13,9 @@ import (
 	"time"
 	"unicode"
 
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -26,6 +29,11 @@ const (
 	maxSubmissionBytes = 2 * wire.MaxFieldBytes
 	maxAnswerBytes     = 4 << 10
 	submissionTime     = 10 * time.Minute
+
+	// A publisher may stage maxStagingBurst versions at once, and then one in each stagingInterval, so that it takes days to fill
+	// the catalogue's list of ancestors. Every other request follows a staging.
+	maxStagingBurst = 300
+	stagingInterval = 10 * time.Minute
 )
 
 type answer struct {
@@ -36,14 +44,15 @@ type answer struct {
 }
 
 // takeSubmissions has a seed sign what publishers ask for. It reads one request at a time from each, and none from anybody else.
-func takeSubmissions(ctx context.Context, starting *startup, seed *node.Seed) {
+// It does not answer while signs returns false.
+func takeSubmissions(ctx context.Context, starting *startup, seed *node.Seed, signs func() bool) {
 	folder := starting.folder
-	var busy sync.Map
+	var busy, limiters sync.Map
 	seed.Host().Handle(network.Publish, func(conn network.Conn) {
 		defer conn.Close()
 		_ = conn.SetDeadline(time.Now().Add(submissionTime)) // If that fails, so does the read.
 		ticket := catalog.Key(conn.Ticket())
-		if seed.Metadata().Catalog().Publishers[ticket] == "" {
+		if seed.Metadata().Catalog().Publishers[ticket] == "" || !signs() {
 			return
 		}
 		if _, taken := busy.LoadOrStore(ticket, true); taken {
@@ -53,6 +62,10 @@ func takeSubmissions(ctx context.Context, starting *startup, seed *node.Seed) {
 		err := json.NewDecoder(io.LimitReader(conn, maxSubmissionBytes)).Decode(&s)
 		if err == nil {
 			err = starting.checkKnowsPublishers(ctx, seed)
+		}
+		limiter, _ := limiters.LoadOrStore(ticket, rate.NewLimiter(rate.Every(stagingInterval), maxStagingBurst))
+		if err == nil && s.Action == publish.Stage && !limiter.(*rate.Limiter).Allow() {
+			err = fmt.Errorf("this invite has staged too many versions; it gets another every %v", stagingInterval)
 		}
 		if err == nil {
 			err = publish.Submit(folder, ticket, s)
@@ -77,7 +90,7 @@ func Submit(ctx context.Context, invite catalog.Invite, seeds []wire.Peer, s pub
 		return 0, err
 	}
 	defer host.Close()
-	for _, seed := range slices.Backward(seeds) {
+	for _, seed := range seeds {
 		a, askErr := askToSign(ctx, host, seed, s)
 		switch {
 		case askErr != nil:
@@ -89,6 +102,32 @@ func Submit(ctx context.Context, invite catalog.Invite, seeds []wire.Peer, s pub
 		}
 	}
 	return 0, fmt.Errorf("the operator's machine must sign this change, but no seed has answered; try again while `kestrel host` is running there: %w", cmp.Or(err, errors.New("none has an address")))
+}
+
+// SignersFirst returns the seeds that have addresses: those beside a tracker, and then the others, the newest first.
+func SignersFirst(c catalog.Catalog) []wire.Peer {
+	var beside, others []wire.Peer
+	for _, id := range slices.Backward(c.Seeds) {
+		seed := wire.Peer{ID: id, Role: wire.Seed, Reach: wire.ReachDialable, Addrs: []string{c.SeedAddrs[id]}}
+		if isBesideTracker(c, id) {
+			beside = append(beside, seed)
+		} else if c.SeedAddrs[id] != "" {
+			others = append(others, seed)
+		}
+	}
+	return append(beside, others...)
+}
+
+func isBesideTracker(c catalog.Catalog, seed wire.PeerID) bool {
+	return slices.ContainsFunc(c.Trackers, func(t wire.Peer) bool { return len(t.Addrs) > 0 && SeedBeside(t.Addrs[0]) == c.SeedAddrs[seed] })
+}
+
+// signsForPublishers reports whether a seed is the one whose folder the operator uses. That is the one with a tracker in its data
+// folder, or the oldest if none is beside a tracker. Any other has a copy of the folder, and what it signed would fork the catalogue.
+func signsForPublishers(dir datadir.Dir, c catalog.Catalog, seed wire.PeerID) bool {
+	hasTracker := slices.ContainsFunc(c.Trackers, func(t wire.Peer) bool { return dir.HasNode(wire.Tracker)(t.ID) })
+	someIsBeside := slices.ContainsFunc(c.Seeds, func(id wire.PeerID) bool { return isBesideTracker(c, id) })
+	return hasTracker || (slices.Index(c.Seeds, seed) == 0 && (!someIsBeside || isBesideTracker(c, seed)))
 }
 
 func withoutControls(r rune) rune {

@@ -2,7 +2,9 @@ package hosting
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
@@ -12,20 +14,56 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// NewestCatalog asks a swarm's trackers and seeds, and every donor that this machine remembers, and returns the newest catalogue that
-// follows this machine's. It also returns how many other machines have answered.
-func NewestCatalog(ctx context.Context, dir datadir.Dir, joined catalog.Invite) (envelope []byte, answers int, _ error) {
-	envelope = dir.SavedEnvelope(joined.Root)
-	newest, _ := catalog.Verify(envelope, joined.Root) // A machine that has none takes any.
+// A Survey is what a successor has found out before a takeover.
+type Survey struct {
+	// Envelope is the newest catalogue that follows this machine's.
+	Envelope []byte
+	// Doubt says why the swarm may have a newer one, or is nil.
+	Doubt error
+}
+
+// SurveySwarm asks a swarm's trackers and seeds, and every donor that this machine remembers, for their catalogues.
+func SurveySwarm(ctx context.Context, dir datadir.Dir, joined catalog.Invite) (Survey, error) {
+	s := Survey{Envelope: dir.SavedEnvelope(joined.Root)}
+	newest, _ := catalog.Verify(s.Envelope, joined.Root) // A machine that has none takes any.
 	heard, trackersErr := node.AskCatalogs(ctx, dir.WithKnownTrackers(joined), catalog.NewSigner())
 	fromPeers, peersErr := node.VisitStandIns(ctx, joined.Ticket, knownStandIns(dir, joined, newest), newest.Version, nil)
-	for _, other := range slices.Concat(heard.Envelopes, fromPeers) {
+	envelopes := heard.Envelopes
+	tickets := make(map[wire.PeerID]catalog.Key)
+	for id, answer := range fromPeers {
+		envelopes = append(envelopes, answer.Envelope)
+		tickets[id] = catalog.Key(answer.Ticket)
+	}
+	for _, other := range envelopes {
 		if c, err := catalog.Verify(other, joined.Root); err == nil && c.Follows(newest) {
-			envelope = other
+			s.Envelope = other
 			newest = c
 		}
 	}
-	return envelope, len(heard.Admitted) + len(fromPeers), errors.Join(trackersErr, peersErr, context.Cause(ctx))
+	if key, err := node.ReadKey(dir.Node(wire.Donor)); err == nil {
+		tickets[wire.PeerID(key.Public().(ed25519.PublicKey))] = joined.Ticket.Key()
+	}
+	switch {
+	case len(heard.Admitted)+len(fromPeers) == 0:
+		s.Doubt = errors.New("no tracker, seed or donor answers")
+	case len(heard.Newest) == 0:
+		s.Doubt = checkMostEnrolled(newest, tickets)
+	}
+	return s, errors.Join(trackersErr, peersErr, context.Cause(ctx))
+}
+
+// checkMostEnrolled returns an error if a swarm has enrolled donors, and most of them are not among those with these invites.
+func checkMostEnrolled(c catalog.Catalog, tickets map[wire.PeerID]catalog.Key) error {
+	present := make(map[catalog.Key]bool)
+	for id, ticket := range tickets {
+		if credential := c.Credential(id, ticket); c.IsEnrolled(credential) {
+			present[credential] = true
+		}
+	}
+	if all := c.EnrolledInvites(); all > 0 && 2*len(present) <= all {
+		return fmt.Errorf("only %d of the %d enrolled donors answer", len(present), all)
+	}
+	return nil
 }
 
 // knownStandIns returns the seeds, and the other donors that this machine knows and can dial.

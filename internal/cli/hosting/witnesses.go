@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -27,7 +28,7 @@ type startup struct {
 	nonce string
 }
 
-// minWitnesses is how many donors bear a folder out. One would not do, since each publisher runs one.
+// minWitnesses is how many donors bear a folder out.
 const minWitnesses = 2
 
 // doubts reports whether the folder may lack changes that the swarm has. The lock must be held.
@@ -56,7 +57,7 @@ func (s *startup) hearWitnesses(ctx context.Context, seed *node.Seed) bool {
 		return borneOut
 	}
 	// A donor that has just connected needs a moment to pass its catalogue on.
-	if donorsInTouch(ctx, s.folder) < minWitnesses || !ctxtime.Sleep(ctx, wire.Heartbeat) {
+	if !hasWitnesses(ctx, s.folder) || !ctxtime.Sleep(ctx, wire.Heartbeat) {
 		return false
 	}
 	s.mu.Lock()
@@ -65,29 +66,39 @@ func (s *startup) hearWitnesses(ctx context.Context, seed *node.Seed) bool {
 	return s.borneOut
 }
 
-// donorsInTouch returns how many donors the first tracker to answer has.
-func donorsInTouch(ctx context.Context, folder *publish.Folder) (donors int) {
-	invite, _ := folder.Invite() // An invite with no trackers gets no status.
-	invite.Trackers = node.WithLocalAddrs(invite.Trackers)
-	signer, err := folder.Signer()
-	if err != nil {
-		signer = catalog.NewSigner()
-	}
-	status, err := node.Status(ctx, invite, signer)
-	if err != nil {
-		return 0
-	}
-	for _, census := range status.Peers {
-		if census.Role == wire.Donor.String() {
-			donors += census.Count
+// hasWitnesses reports whether the first tracker to answer has donors that can bear the folder out.
+func hasWitnesses(ctx context.Context, folder *publish.Folder) bool {
+	c, _ := folder.Catalog() // The question fails by itself if that cannot be read.
+	var members []wire.Member
+	for _, family := range []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()} {
+		if peers, err := node.Peers(ctx, folder, netip.PrefixFrom(family, 0)); err == nil {
+			members = append(members, peers.Members...)
 		}
 	}
-	return donors
+	return bearOut(c, members)
+}
+
+// bearOut reports whether there are enough donors among some members to bear out a folder with the catalogue c. One of them must be
+// no publisher's. Where donors are enrolled only those count, and no publisher's does unless there are too few others.
+func bearOut(c catalog.Catalog, members []wire.Member) bool {
+	donors := 0
+	impartial := make(map[catalog.Key]bool)
+	for _, m := range members {
+		if m.Role != wire.Donor.String() {
+			continue
+		}
+		donors++
+		if credential := c.Credential(m.ID, m.Invite); c.Publishers[m.Invite] == "" && c.MayWitness(credential) {
+			impartial[credential] = true
+		}
+	}
+	others := c.EnrolledInvites() - len(c.Publishers)
+	return donors >= minWitnesses && len(impartial) >= max(1, min(minWitnesses, others))
 }
 
 // checkKnowsPublishers returns an error if the folder may lack a publisher's revocation.
 func (s *startup) checkKnowsPublishers(ctx context.Context, seed *node.Seed) error {
-	const remedy = "the operator has run `kestrel invite NAME --publishes` there again"
+	const remedy = "the operator has run `kestrel invite NAME --publishes` there again, with the key from `kestrel invite --list` if the name is lost"
 	doubts := func() bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -99,7 +110,7 @@ func (s *startup) checkKnowsPublishers(ctx context.Context, seed *node.Seed) err
 	case !seed.TrackerClient().Freshen(ctx):
 		return errors.New("it has yet to hear from the swarm; try again in two minutes")
 	case doubts() && !s.hearWitnesses(ctx, seed):
-		return errors.New("it has restarted, and signs for nobody until two donors are online, or " + remedy)
+		return errors.New("it has restarted, and signs for nobody until two donors are online, which must not be publishers' alone and must be enrolled if any is, or " + remedy)
 	}
 	return nil
 }

@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/binary"
 	"errors"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -76,4 +79,36 @@ func FuzzCertified(f *testing.F) {
 			t.Errorf("the id is %v", c.id)
 		}
 	})
+}
+
+func TestThoseWhoDialAreShownTheOldestVersionThatIsAdmittedNow(t *testing.T) {
+	var oldest atomic.Int64
+	s, err := Listen(Config{Key: newKey(), Addr: "127.0.0.1:0", Admission: admitAll{}, OldestVersion: func() int { return int(oldest.Load()) }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	s.Accept(func(*Stream) {})
+	dialler := listen(t, newKey())
+	for _, admitted := range []int64{0, wire.OldestVersion + 1} {
+		oldest.Store(admitted)
+		config := dialler.tls.Clone()
+		var shown int64
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			for _, e := range state.PeerCertificates[0].Extensions {
+				if e.Id.Equal(extensionID()) {
+					shown = int64(binary.BigEndian.Uint16(e.Value[2:]))
+				}
+			}
+			return nil
+		}
+		conn, err := (&tls.Dialer{Config: config}).DialContext(t.Context(), "tcp", s.addr.String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn.Close()
+		if shown != max(admitted, wire.OldestVersion) {
+			t.Errorf("version %d is admitted, and %d is shown", admitted, shown)
+		}
+	}
 }

@@ -7,9 +7,11 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -55,14 +57,13 @@ func (c *handshakeConn) Read(b []byte) (int, error) {
 // handshake with the key in its certificate. That is the whole proof of identity:
 // no name, date or issuer is looked at. credentials.go says what else is in it.
 func newTLSConfig(key, ticket ed25519.PrivateKey, endorsement []byte) (*tls.Config, error) {
-	blank := x509.Certificate{ExtraExtensions: []pkix.Extension{extensionFor(idOf(key), ticket, endorsement)}}
-	cert, err := x509.CreateCertificate(rand.Reader, &blank, &blank, key.Public(), key)
+	cert, err := newCertificate(key, ticket, endorsement, wire.OldestVersion)
 	if err != nil {
 		return nil, err
 	}
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: key}},
+		Certificates: []tls.Certificate{cert},
 		NextProtos:   []string{lanedProtocol, plainProtocol},
 		ClientAuth:   tls.RequireAnyClientCert,
 		// Only the checks of certificate chains and names are skipped. The peer's key is still checked, in the
@@ -74,6 +75,36 @@ func newTLSConfig(key, ticket ed25519.PrivateKey, endorsement []byte) (*tls.Conf
 		// A message is of no use until all of it has arrived, so small TLS records would only add system calls.
 		DynamicRecordSizingDisabled: true,
 	}, nil
+}
+
+func newCertificate(key, ticket ed25519.PrivateKey, endorsement []byte, oldest int) (tls.Certificate, error) {
+	extension := extensionFor(idOf(key), ticket, endorsement)
+	binary.BigEndian.PutUint16(extension.Value[versionsBytes/2:], uint16(oldest))
+	blank := x509.Certificate{ExtraExtensions: []pkix.Extension{extension}}
+	cert, err := x509.CreateCertificate(rand.Reader, &blank, &blank, key.Public(), key)
+	return tls.Certificate{Certificate: [][]byte{cert}, PrivateKey: key}, err
+}
+
+// demanding returns a hook for TLS settings by which those who dial are shown the oldest version that cfg.OldestVersion returns, if that
+// is over wire.OldestVersion. An older peer then ends the handshake, and tells its user to upgrade.
+func demanding(usual *tls.Config, key ed25519.PrivateKey, cfg Config) func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	var byOldest sync.Map
+	return func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		oldest := min(cfg.OldestVersion(), wire.Version)
+		if oldest <= wire.OldestVersion {
+			return usual, nil
+		}
+		if config, made := byOldest.Load(oldest); made {
+			return config.(*tls.Config), nil
+		}
+		cert, err := newCertificate(key, cfg.Ticket, cfg.Endorsement, oldest)
+		config := usual.Clone()
+		config.Certificates = []tls.Certificate{cert}
+		if err == nil {
+			byOldest.Store(oldest, config)
+		}
+		return config, err
+	}
 }
 
 // A WrongPeerError means that another peer has answered than the one that was dialled.

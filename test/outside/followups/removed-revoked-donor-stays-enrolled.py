@@ -12,7 +12,7 @@ def scenario():
         return [i["name"] for i in json.loads(op.do("invite", "--list", "--json").stdout)["invites"] if i["enrolled"]]
     Node("donor", op.do("invite", "club").stdout.strip()).donate("50MB")
     need(lambda: swarm.least("m") == 1, 90, "a copy")
-    op.do("enrol", "--present")
+    op.do("enrol", "--present", "0.0.0.0/0")
     op.do("enrol", "club")
     key = next(name for name in enrolled() if name != "club")
     op.do("invite", "--revoke", key)

@@ -11,7 +11,7 @@ def scenario():
     invite = op.do("invite", "club").stdout.strip()
     donors = [Node(f"donor{i}", invite).donate("50MB") for i in range(2)]
     need(lambda: swarm.least("m") == 2, 90, "two copies")
-    op.do("enrol", "--present")
+    op.do("enrol", "--present", "0.0.0.0/0")
     op.do("enrol", "club")
     key = next(i["name"] for i in json.loads(op.do("invite", "--list", "--json").stdout)["invites"] if i["enrolled"] and i["name"] != "club")
     op.do("invite", "--revoke", key)

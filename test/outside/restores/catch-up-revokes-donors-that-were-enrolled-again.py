@@ -14,13 +14,13 @@ def scenario():
     def enrolled():
         return sum(i["enrolled"] and not i["revoked"] for i in json.loads(op.do("invite", "--list", "--json").stdout)["invites"])
     await_copies(op, "m")
-    op.do("enrol", "--present")
+    op.do("enrol", "--present", "0.0.0.0/0")
     op.do("rotate-key", "--stolen-folder")
     op.await_heard(donors)
     saved = backup(op, f"{ROOT}/backup")
     op.stop()
     op.host()
-    need(lambda: op.do("enrol", "--present", check=False) and enrolled() == 3, 90, "the donors to be enrolled again")
+    need(lambda: op.do("enrol", "--present", "0.0.0.0/0", check=False) and enrolled() == 3, 90, "the donors to be enrolled again")
     if CONTROL:
         saved = backup(op, f"{ROOT}/later")
     op.do("ban", "198.51.100.0/24")

@@ -11,7 +11,7 @@ def scenario():
     op = using(Host(small("v1", 1)), "82c33128").host("--new-swarm")
     donors = [using(Node(f"donor{i}", op.invite), "82c33128").donate("50MB") for i in range(3)]
     await_copies(op, "m")
-    op.do("enrol", "--present")
+    op.do("enrol", "--present", "0.0.0.0/0")
     key = next(i["name"] for i in json.loads(op.do("invite", "--list", "--json").stdout)["invites"] if i["enrolled"])
     op.stop()
     using(op, None if CONTROL else "82c33128").do("invite", "--revoke", key)

@@ -15,7 +15,7 @@ def scenario():
     op.do("trackers", "--add", f"{second.id}@{second.ip}:{second.port}")
     revoked = Node("revoked", op.invite).donate("50MB")
     need(lambda: least(op, "m") == 1, 90, "the donor to count")
-    op.do("enrol", "--present")
+    op.do("enrol", "--present", "0.0.0.0/0")
     other = using(Node("other", op.invite), build).donate("50MB")
     op.do("invite", "--revoke", revoked.id[:16])
     op.await_heard([other])

@@ -13,7 +13,7 @@ def scenario():
     donor = Node("donor", op.do("enrol", "alice").stdout.strip() if CONTROL else op.invite).donate("50MB")
     need(lambda: least(op, "m") == 1, 90, "the donor to count")
     if not CONTROL:
-        op.do("enrol", "--present")
+        op.do("enrol", "--present", "0.0.0.0/0")
     name = next(i["name"] for i in json.loads(op.do("invite", "--list", "--json").stdout)["invites"] if i["enrolled"])
     say(op.do("invite", "--revoke", name).stderr)
     need(lambda: least(op, "m") == 0, 30, "the donor to stop counting")

@@ -12,7 +12,7 @@ def scenario():
     invite = op.do("invite", "club").stdout.strip()
     [Node(f"donor{i}", invite).donate("50MB") for i in range(2)]
     need(lambda: least(op, "m") == 2, 90, "two copies")
-    op.do("enrol", "--present")
+    op.do("enrol", "--present", "0.0.0.0/0")
     if not CONTROL:
         op.do("enrol", "club")
     key = next(i["name"] for i in json.loads(op.do("invite", "--list", "--json").stdout)["invites"] if i["enrolled"] and i["name"] != "club")
