@@ -30,7 +30,9 @@ func TestVouchingForTheDonorsWhoAreThereMakesRoomForANewModel(t *testing.T) {
 	wantWords(t, s.operator.run("status"), "kestrel enrol --present", "VOUCHED FOR", "CLAIMED")
 
 	s.operator.begin("enrol", "--present", "192.0.2.0/24").fail("192.0.2.0/24", "not the id or the network")
-	s.operator.begin("enrol", "--present").fail("nobody was enrolled", "--all", " slices")
+	unasked := s.operator.begin("enrol", "--present")
+	unasked.fail("nobody was enrolled", "--all")
+	wantWords(t, unasked.stderr.String(), "127.0.0.0/24")
 	if s.catalog().Enrols() {
 		t.Error("donors were trusted without being shown first")
 	}
