@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,6 +37,8 @@ type fetcher struct {
 	pulling backlog
 	// saving counts the pulls and imports that have all their slices, and are waiting for the disk to sync them.
 	saving atomic.Int32
+	// gaveUpAt is when a download last failed for want of a holder, or nil if none has.
+	gaveUpAt atomic.Pointer[time.Time]
 }
 
 // Fetch returns when the slices are in the store. If no peer sends a slice, the error also gives the likely reason,
@@ -98,14 +101,25 @@ func (f *fetcher) fetch(ctx context.Context, class wire.Class, evict bool, refs 
 	if evict {
 		download = f.cfg.Exchange.Fetch
 	}
-	err := persist(ctx, func() error { return download(ctx, class, refs...) })
+	err := persist(ctx, func() error { return download(f.countingWait(ctx), class, refs...) })
 	if _, noHolder := errors.AsType[*exchange.NoHolderError](err); !noHolder {
 		return err
 	}
+	f.gaveUpAt.Store(new(time.Now()))
 	if trouble := cmp.Or(f.cfg.Paused(), f.cfg.Trackers.Trouble()); trouble != nil {
 		return fmt.Errorf("%w: %w", trouble, err)
 	}
 	return err
+}
+
+// countingWait has a turn's first download count the time that it was queued for room, if another download gave up meanwhile. Otherwise
+// each of the queued turns would use a whole patience in turn.
+func (f *fetcher) countingWait(ctx context.Context) context.Context {
+	wait := pager.TakeWait(ctx)
+	if gaveUpAt := f.gaveUpAt.Load(); wait == nil || gaveUpAt == nil || gaveUpAt.Before(wait.From) {
+		return ctx
+	}
+	return exchange.HavingWaited(ctx, wait.To.Sub(wait.From))
 }
 
 // Prefetch starts fetching slices that a chat is likely to need. It leaves out those that the same owner's donor has,

@@ -206,6 +206,7 @@ func (c *Chatter) markOwned(m *manifest.Manifest) {
 // beginUse records that a chat is about to use a model, and returns the context for its downloads.
 func (c *Chatter) beginUse(ctx context.Context, m *manifest.Manifest) (context.Context, error) {
 	c.cfg.BeforeChat()
+	ctx = pager.NotingWait(ctx)
 	if !IsGuest(ctx) {
 		c.markOwned(m)
 		return ctx, nil

@@ -69,6 +69,8 @@ func (x *Exchange) FetchWithoutEvicting(ctx context.Context, class wire.Class, r
 
 func (x *Exchange) await(ctx context.Context, f *fetch, refs []manifest.Ref) error {
 	f.done = make(chan error, 1)
+	waited, _ := ctx.Value(waitedKey{}).(time.Duration)
+	f.patience.earlierTicks = int(waited * patienceTicks / x.cfg.Patience)
 	x.do(func() { x.start(f, refs) })
 	defer x.do(func() { x.release(f) })
 
@@ -125,6 +127,7 @@ func (x *Exchange) tick(f *fetch) {
 	chunkBytes := facts{x}.Slice(f.missing[0]).ChunkBytes
 	excused := f.patience.waitsForCap(x.cfg.Patience/patienceTicks, x.sched.DownloadCap, chunkBytes)
 	exhausted := !excused && f.patience.tick() && !x.tryRelay(f)
+	exhausted = exhausted || (f.unheld && !f.patience.triedRelay && f.patience.ranOutEarlier())
 	withdrawnAt := slices.IndexFunc(f.missing, func(ref manifest.Ref) bool {
 		_, listed := x.cfg.Metadata.Model(ref.Model)
 		return x.outOfReach(f, ref) || (exhausted && !listed && !f.cutOff)

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"context"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -26,6 +27,8 @@ const (
 	lookupTicks = hurryTicks / 2
 	// relayTicks is how much longer a fetch waits, once its last resort has been a relay. By default it is 12 s.
 	relayTicks = patienceTicks / 5
+	// searchTicks is how long a fetch looks for a source, however long its caller has waited already. By default it is 6 s.
+	searchTicks = patienceTicks / 10
 	// maxWebWait is how long after its last chunk a pull still waits out a web server's limit. The hub's lasts five minutes.
 	maxWebWait = 10 * time.Minute
 	// minWebBytesPerS is the least rate at which a web server is given the time to send a whole slice. It is 1 Mbit/s.
@@ -60,6 +63,20 @@ type patience struct {
 	suspected bool
 	// triedRelay means that the deadline has been extended for a relay since the last verified chunk.
 	triedRelay bool
+	// earlierTicks is how long the caller had waited before the fetch began. See HavingWaited.
+	earlierTicks int
+}
+
+type waitedKey struct{}
+
+// HavingWaited returns a context whose fetches count some time as already spent, for as long as they know of no source and get no chunk.
+func HavingWaited(ctx context.Context, waited time.Duration) context.Context {
+	return context.WithValue(ctx, waitedKey{}, waited)
+}
+
+// ranOutEarlier reports whether the caller's earlier wait and the fetch's own make a whole patience.
+func (p *patience) ranOutEarlier() bool {
+	return p.earlierTicks > 0 && p.sinceProgress >= searchTicks && p.sinceProgress+p.earlierTicks > patienceTicks
 }
 
 func (p *patience) chunkCame() { *p = patience{movedAt: time.Now()} }

@@ -196,3 +196,19 @@ func TestAPullWithNoSourceWaitsOnlyForItsOwnModel(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueuedChatCountsItsWaitUntilAChunkComes(t *testing.T) {
+	for earlier, want := range map[int]int{0: patienceTicks + 1, 10: patienceTicks - 9, 5 * patienceTicks: searchTicks} {
+		p := patience{earlierTicks: earlier}
+		ticks := 1
+		for !p.tick() && !p.ranOutEarlier() {
+			ticks++
+		}
+		if ticks != want {
+			t.Errorf("after %d ticks in the queue it waited %d more, want %d", earlier, ticks, want)
+		}
+		if p.chunkCame(); p.tick() || p.earlierTicks > 0 {
+			t.Error("the earlier wait still counts after a chunk")
+		}
+	}
+}

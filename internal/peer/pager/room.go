@@ -68,6 +68,7 @@ func NewRoom(s *store.Store) *Room {
 
 // admit waits until a turn of p fits beside the running turns of other models.
 func (r *Room) admit(ctx context.Context, p *Pager) (leave func(), err error) {
+	defer noteWait(ctx, time.Now())
 	if !acquire(ctx, r.entrance) {
 		return nil, context.Cause(ctx)
 	}
