@@ -61,6 +61,16 @@ func (c *DownloadCap) charge(bytes int64) {
 	c.debtBytes += float64(bytes)
 }
 
+// Prepay charges bytes that have yet to be asked for, and returns how long the caller must wait before it asks. It may run a second ahead.
+func (c *DownloadCap) Prepay(bytes int64) time.Duration {
+	c.charge(bytes)
+	state := c.state()
+	if state.BytesPerS == 0 {
+		return 0
+	}
+	return max(time.Duration(state.DebtBytes/state.BytesPerS*float64(time.Second))-time.Second, 0)
+}
+
 // state returns what the scheduler needs to enforce the cap.
 func (c *DownloadCap) state() schedule.DownloadCap {
 	c.mu.Lock()

@@ -43,6 +43,8 @@ type Config struct {
 	Private bool
 	// Patience is how long Model tries to get a manifest. Zero means a minute.
 	Patience time.Duration
+	// ChargeDownload, if it is set, counts bytes against the owner's cap on downloads, and returns how long to wait before asking for them.
+	ChargeDownload func(bytes int64) time.Duration
 	// Log receives warnings and debugging messages. It may be nil.
 	Log *slog.Logger
 
@@ -68,6 +70,7 @@ type Client struct {
 	// Pauses holds the pauses between queries that trackers and stand-ins have asked for.
 	Pauses Pauses
 
+	prepayer  prepayer
 	host      *network.Host
 	metadata  *metadata.Store
 	holdings  store.Reader
@@ -150,6 +153,7 @@ func New(cfg Config) *Client {
 	c := &Client{
 		host: cfg.Host, metadata: cfg.Metadata, holdings: cfg.Holdings, log: cfg.Log,
 		imported:   cfg.Imported,
+		prepayer:   prepayer{charge: cfg.ChargeDownload},
 		role:       cfg.Host.Self().Role,
 		software:   wire.Running(cfg.Build),
 		private:    cfg.Private,

@@ -34,7 +34,15 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 	if m, ok := c.metadata.WithKey(name); ok {
 		return m, nil
 	}
+	// A first manifest may come together with the catalogue that gives its size, and is then paid for afterwards.
+	pay := func(ctx context.Context) {
+		if entry, listed := c.metadata.Catalog().WithManifestKey(name); listed {
+			c.prepayer.await(ctx, entry)
+		}
+	}
+	pay(ctx)
 	ctx, cancel := c.withPatience(ctx, name)
+	defer pay(ctx) // That context has ended by then, so this only charges.
 	defer cancel()
 	var firstNo time.Time
 	// trouble is why the last question that ran its course brought no answer, or nil if it brought one.
@@ -134,6 +142,7 @@ func (c *Client) collectManifests(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := c.metadata.Changed()
 		for _, entry := range c.metadata.Missing() {
+			c.prepayer.await(ctx, entry)
 			if _, err := c.fetchManifest(ctx, c.metadata.Catalog().ManifestKey(entry), rand.Uint64()); err != nil {
 				c.log.Debug("could not fetch a model's manifest; will try again", "model", entry.Name, "error", err)
 			}

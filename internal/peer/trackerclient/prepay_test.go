@@ -1,0 +1,23 @@
+package trackerclient
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+func TestEachManifestIsPaidForOnceBeforeItIsAskedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := prepayer{charge: func(bytes int64) time.Duration { return time.Duration(bytes) * time.Millisecond }}
+		began := time.Now()
+		for _, version := range []byte{1, 1, 2, 1} {
+			p.await(t.Context(), catalog.Model{Manifest: manifest.Hash{version}, Slices: 1000})
+		}
+		if waited, want := time.Since(began), 2*1000*manifest.HashBytes*time.Millisecond; waited != want {
+			t.Errorf("two manifests waited %v, want %v", waited, want)
+		}
+	})
+}
