@@ -49,10 +49,11 @@ func (t *Tracker) bearsOnPlans(p *index.Peer, r *wire.Report) bool {
 		mayBeNewSource := p.Quiet() || slices.ContainsFunc(r.News, func(n wire.News) bool { return len(n.Held) > 0 })
 		return mayBeNewSource && t.lacksCopies()
 	}
-	sameStance := r.Standing == p.Standing && r.Following == p.Following && r.TakesStaged == p.TakesStaged && slices.Equal(r.Unwanted, p.Unwanted)
+	sameStance := r.Standing == p.Standing && r.Following == p.Following && r.TakesStaged == p.TakesStaged
+	sameChoice := slices.Equal(t.index.ModelsAmong(r.Unwanted), p.Unwanted)
 	gainedRoom := r.FreeBytes/2 > p.FreeBytes
 	lost := slices.ContainsFunc(r.News, func(n wire.News) bool { return len(n.Dropped)+len(n.Unchecked) > 0 })
-	return lost || p.Quiet() || !sameStance || gainedRoom
+	return lost || p.Quiet() || !sameStance || !sameChoice || gainedRoom
 }
 
 // lacksCopies reports whether some promised copy is missing, in a swarm that has donors.

@@ -50,7 +50,7 @@ type Peer struct {
 	inventories []*inventory
 	// byModel is nil unless the peer has too many inventories to search, as the seed of a large catalogue does.
 	byModel map[*Model]*inventory
-	// Unwanted lists the models of which a donor takes no copies.
+	// Unwanted lists, in ascending order, the index's models of which a donor takes no copies.
 	Unwanted []manifest.ModelID
 
 	tasks []*Task

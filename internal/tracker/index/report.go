@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -15,7 +16,7 @@ func (x *Index) Report(p *Peer, r *wire.Report, now time.Time) {
 	}
 	x.setUplink(p, r.UpBytesPerS)
 	p.Vitals = r.Vitals
-	p.Unwanted = r.Unwanted
+	p.Unwanted = x.ModelsAmong(r.Unwanted)
 	p.quiet = false
 	p.reported = now
 	x.recount(p)
@@ -24,6 +25,31 @@ func (x *Index) Report(p *Peer, r *wire.Report, now time.Time) {
 			x.hear(p, m, &r.News[i], now)
 		}
 	}
+}
+
+// ModelsAmong returns, in ascending order, those of a peer's list of models that the index has. The list may be long and made up.
+func (x *Index) ModelsAmong(listed []manifest.ModelID) (known []manifest.ModelID) {
+	if len(listed) == 0 {
+		return nil
+	}
+	found := make(map[manifest.ModelID]bool, len(x.models))
+	for _, m := range x.models {
+		found[m.id] = false
+	}
+	for _, id := range listed {
+		if repeated, isKnown := found[id]; isKnown && !repeated {
+			found[id] = true
+			known = append(known, id)
+		}
+	}
+	slices.Sort(known)
+	return known
+}
+
+// Wants reports whether p's owner takes copies of the model that s is in.
+func (p *Peer) Wants(s *Slice) bool {
+	_, unwanted := slices.BinarySearch(p.Unwanted, s.model.id)
+	return !unwanted
 }
 
 func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {

@@ -359,8 +359,7 @@ func wouldCount(pool *index.Pool, p *index.Peer, s *index.Slice) bool {
 // lacks reports whether p knows of s and wants its model, and neither has it nor has an order for it.
 func lacks(p *index.Peer, s *index.Slice) bool {
 	knows := p.TakesStaged || !s.Staged()
-	wants := !choosy(p) || !slices.Contains(p.Unwanted, s.Ref().Model)
-	return knows && wants && !p.Holds(s) && p.Task(s) == nil
+	return knows && p.Wants(s) && !p.Holds(s) && p.Task(s) == nil
 }
 
 // choosy reports whether p leaves some model out. A sum of the room that any slice could use must then leave p out.
