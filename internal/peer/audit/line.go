@@ -53,12 +53,8 @@ func (q *readingQueue) admit(from asker, targets []target) (_ *question, retryAf
 		}
 		after = position
 	}
-	var backlogBytes, aheadBytes, costBytes int64
-	for t, d := range q.demands {
-		if q.isDue(d) {
-			backlogBytes += t.costBytes()
-		}
-	}
+	backlogBytes := q.backlogBytes(from)
+	var aheadBytes, costBytes int64
 	for _, p := range q.line[:position] {
 		aheadBytes += p.costBytes
 	}
@@ -70,7 +66,7 @@ func (q *readingQueue) admit(from asker, targets []target) (_ *question, retryAf
 	wait := q.timeFor(backlogBytes + aheadBytes)
 	if costBytes == 0 || wait <= maxBacklog || q.timeFor(backlogBytes) < minBacklog {
 		q.line = slices.Delete(q.line, position, after)
-		return q.open(targets), 0
+		return q.open(from, targets), 0
 	}
 	if hung := len(q.running) > 0 && now.Sub(q.movedAt) > Timeout; hung {
 		return nil, 0
@@ -83,8 +79,26 @@ func (q *readingQueue) admit(from asker, targets []target) (_ *question, retryAf
 	return nil, retryAfter
 }
 
+// backlogBytes returns the reading that an asker would compete with. A question that waits for its own asker needs none meanwhile, so
+// it counts only against that asker's network. The caller must hold q.mu.
+func (q *readingQueue) backlogBytes(from asker) (bytes int64) {
+	counted := make(map[target]bool)
+	for other := range q.admitted {
+		if other.blocked.Load() && other.from != from {
+			continue
+		}
+		for _, t := range other.left {
+			if !counted[t] && q.isDue(q.demands[t]) {
+				counted[t] = true
+				bytes += t.costBytes()
+			}
+		}
+	}
+	return bytes
+}
+
 // open numbers a question, and records its demands. The caller must hold q.mu.
-func (q *readingQueue) open(targets []target) *question {
+func (q *readingQueue) open(from asker, targets []target) *question {
 	q.questions++
 	for _, t := range targets {
 		if q.demands[t] == nil {
@@ -93,5 +107,7 @@ func (q *readingQueue) open(targets []target) *question {
 		q.demands[t].questions++
 		q.demands[t].newest = q.questions
 	}
-	return &question{queue: q, number: q.questions, left: slices.Clone(targets)}
+	opened := &question{queue: q, from: from, number: q.questions, left: slices.Clone(targets)}
+	q.admitted[opened] = true
+	return opened
 }

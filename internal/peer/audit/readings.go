@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -83,6 +84,7 @@ type readingQueue struct {
 	restsUntil  time.Time
 	// questions counts the questions that have been admitted, and so numbers them.
 	questions       uint64
+	admitted        map[*question]bool
 	demands         map[target]*demand
 	queued, running []*reading
 	// head is the place of the reading that began last.
@@ -94,15 +96,27 @@ type readingQueue struct {
 }
 
 func newReadingQueue(verify func(target) (manifest.ChunkHashes, error), uploads func() int64) *readingQueue {
-	return &readingQueue{verify: verify, uploads: uploads, demands: make(map[target]*demand), bytesPerS: firstBytesPerS}
+	return &readingQueue{
+		verify: verify, uploads: uploads, admitted: make(map[*question]bool), demands: make(map[target]*demand), bytesPerS: firstBytesPerS,
+	}
 }
 
 // A question is a challenge that has been admitted. One goroutine at a time may use it, and must close it.
 type question struct {
 	queue  *readingQueue
+	from   asker
 	number uint64
 	// left holds the targets that have not been answered.
 	left []target
+	// blocked means that the question waits for its asker to take an answer.
+	blocked atomic.Bool
+}
+
+// send calls write, which may block for as long as the asker likes.
+func (q *question) send(write func() error) error {
+	q.blocked.Store(true)
+	defer q.blocked.Store(false)
+	return write()
 }
 
 // read returns the outcome of a reading of one of the question's targets that began after the question had arrived.
@@ -151,6 +165,7 @@ func (q *question) leave(r *reading) {
 func (q *question) close() {
 	q.queue.mu.Lock()
 	defer q.queue.mu.Unlock()
+	delete(q.queue.admitted, q)
 	for _, t := range q.left {
 		q.queue.release(t)
 	}

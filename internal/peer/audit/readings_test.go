@@ -223,3 +223,24 @@ func TestAHungDriveHoldsUpNoListedModelAndPromisesNobodyATurn(t *testing.T) {
 		}
 	})
 }
+
+func TestQuestionsThatWaitForTheirAskerHoldUpOnlyItsNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newTestDisk(t, testReadTime)
+		stalled := 0
+		for ; stalled < 100; stalled++ {
+			q, _ := d.admit(stranger(1), testTargets(6*stalled, 6))
+			if q == nil {
+				break
+			}
+			go q.send(func() error {
+				<-t.Context().Done()
+				return nil
+			})
+			synctest.Wait()
+		}
+		if q, _ := d.admit(stranger(2), testTargets(1000, 6)); q == nil || stalled == 100 {
+			t.Errorf("one network has stalled %d questions, and that another is admitted is %v", stalled, q != nil)
+		}
+	})
+}

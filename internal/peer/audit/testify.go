@@ -36,10 +36,13 @@ func (p *prover) testify(ctx context.Context, to network.Conn, c *wire.Challenge
 		return wire.Write(to, &wire.Refuse{Ref: c.Spots[0].Ref, Busy: true, RetryAfterMs: retryAfter.Milliseconds()})
 	}
 	defer q.close()
+	send := func(messages ...wire.Message) error {
+		return q.send(func() error { return wire.Write(to, messages...) })
+	}
 	for i, spot := range c.Spots {
 		excuse := &wire.Refuse{Ref: spot.Ref, Busy: true}
 		if i == len(items) {
-			return wire.Write(to, excuse)
+			return send(excuse)
 		}
 		it := items[i]
 		// A donor that leaves may ask about many slices that this donor lacks, which costs no reading. Others count those
@@ -47,7 +50,7 @@ func (p *prover) testify(ctx context.Context, to network.Conn, c *wire.Challenge
 		var spent *allowance
 		if it.held || !p.node.Keeper() {
 			if spent = spend(allowances, to.Subnet()); spent == nil {
-				return wire.Write(to, excuse)
+				return send(excuse)
 			}
 		}
 		answer := []wire.Message{&wire.Refuse{Ref: spot.Ref}}
@@ -58,7 +61,7 @@ func (p *prover) testify(ctx context.Context, to network.Conn, c *wire.Challenge
 			made, err := p.proveWhole(ctx, q, c, it)
 			// A plain refusal would say that this node lacks the slice.
 			if ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded) {
-				return wire.Write(to, excuse)
+				return send(excuse)
 			}
 			// An import takes the place of the node's own file if that goes during the reading.
 			it.custody.Imported = it.custody.Imported || p.node.Custody(it.slice.Hash).Imported
@@ -67,7 +70,7 @@ func (p *prover) testify(ctx context.Context, to network.Conn, c *wire.Challenge
 				answer = append([]wire.Message{verified}, made.messages(it.slice, spot)...)
 			}
 		}
-		if err := wire.Write(to, answer...); err != nil {
+		if err := send(answer...); err != nil {
 			return err
 		}
 	}
