@@ -41,3 +41,18 @@ func TestADonationIsMeasuredOnTheDriveThatHasTheSlices(t *testing.T) {
 		t.Errorf("with the drive there, an absurd size gives %v", err)
 	}
 }
+
+func TestRemovingADonorLeavesTheLinkToItsDrive(t *testing.T) {
+	d := Dir(t.TempDir())
+	os.MkdirAll(d.Node(wire.Donor), 0o700)
+	drive := t.TempDir()
+	if err := os.Symlink(drive, d.slices(wire.Donor)); err != nil {
+		t.Skip("this system makes no links:", err)
+	}
+	if err := d.RemoveDonor(false); err != nil {
+		t.Fatal(err)
+	}
+	if target, err := os.Readlink(d.slices(wire.Donor)); target != drive {
+		t.Errorf("the owner's link is gone: %v", err)
+	}
+}

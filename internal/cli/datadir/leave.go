@@ -120,9 +120,12 @@ func (d Dir) RemoveDonor(force bool) error {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(d.Node(wire.Donor), entry.Name())))
 		}
 	}
-	// These two folders stay if somebody has put files of their own in them.
-	_ = os.Remove(dir)
-	_ = os.Remove(d.Node(wire.Donor))
+	for _, folder := range []string{dir, d.Node(wire.Donor)} {
+		// A link is the owner's, and says on which drive a later donation goes.
+		if info, statErr := os.Lstat(folder); statErr == nil && info.IsDir() {
+			_ = os.Remove(folder) // The folder stays if the owner has put anything in it.
+		}
+	}
 	return err
 }
 
