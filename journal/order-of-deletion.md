@@ -18,7 +18,7 @@ Shedding, handing on, making way and forcing each had a sort of their own. Outsi
 
 A source is sure if the deletion needs a proof anyway. The word of [one donor](bugs/force-takes-an-import-for-a-safe-copy.md) or [three](bugs/force-takes-three-imports-for-a-safe-copy.md) will not do, since it may be about imported files.
 
-The last key is what keeps donors apart. All donors rank a slice's holders alike, so its three highest give it up last, and no message passes between them. Where that is not enough, a donor looks each batch up again between its proofs and its deletion, and puts back a slice that has become scarcer. A forced donor needs no proofs, so it [settles with the others by marks](bugs/donors-forced-together-lose-slices.md).
+The last key is what keeps donors apart. All donors rank a slice's holders alike, so its three highest give it up last, and no message passes between them. Where that is not enough, a donor looks each batch up again between its proofs and its deletion, and puts back a slice that has become scarcer. A forced donor also [settles with the others by marks](bugs/donors-forced-together-lose-slices.md), and then [needs a proof of each slice](forced-caps.md).
 
 ## What we tried, and guessed wrong
 
@@ -34,4 +34,4 @@ The last key is what keeps donors apart. All donors rank a slice's holders alike
 
 One more lookup for each 16 slices that are shed. `--force` may wait 23 s for an origin that does not answer, and spend as long again on proofs.
 
-A paused donor can ask nobody, so [it refuses `--force`](bugs/paused-force-deletes-last-copies.md). One that asks and gets no answer takes doubles first, and then retired slices. [The opposite guess lost data](bugs/force-keeps-a-discarded-version.md).
+A paused donor can ask nobody, so [it refuses `--force`](bugs/paused-force-deletes-last-copies.md). With `--delete-last-copies`, one that gets no answer takes doubles first, and then retired slices. [The opposite guess lost data](bugs/force-keeps-a-discarded-version.md).

@@ -30,10 +30,15 @@ func TestAPausedDonorSavesAForcedCapButDeletesNothingBlindly(t *testing.T) {
 
 	m.donate(1.1)
 	m.run("resume")
-	forced := m.begin("config", "disk", size, "--force")
+	m.begin("config", "disk", size, "--force").fail("last", "over", "--delete-last-copies")
+	if held := m.heldBytes(wire.Donor); held != modelBytes {
+		t.Fatalf("it has %d bytes of %d, although nobody else has any", held, modelBytes)
+	}
+	m.run("pause")
+	forced := m.begin("config", "disk", size, "--delete-last-copies")
 	forced.succeed()
-	wantWords(t, forced.stderr.String(), "no other copy could be found")
+	wantWords(t, forced.stderr.String(), "no other copy was proved")
 	if held := m.heldBytes(wire.Donor); held > modelBytes/2 {
-		t.Errorf("after the pause it still has %d bytes", held)
+		t.Errorf("it still has %d bytes", held)
 	}
 }

@@ -128,7 +128,7 @@ func TestTheSwarmsLastCopyIsKeptUntilItIsHandedOnOrForced(t *testing.T) {
 	}
 
 	s.tracker.kill()
-	a.on.run("config", "disk", share(0.1), "--force")
+	a.on.run("config", "disk", share(0.1), "--delete-last-copies")
 	eventually(t, "it is within its cap", func() bool { return a.on.heldBytes(wire.Donor) <= modelBytes/10 })
 }
 

@@ -27,7 +27,7 @@ import (
 )
 
 func newConfigCommand(env *environment) *cobra.Command {
-	var unset, force bool
+	var unset, force, lastCopies bool
 	cmd := &cobra.Command{
 		Use:   "config [NAME [VALUE]]",
 		Short: "Show or change this machine's limits and other settings",
@@ -37,15 +37,17 @@ The settings have the same names as the flags in kestrel donate --help.
 For max-upload, max-download, monthly-cap and cache, the value unlimited means no limit.
 
 If you lower a donor's disk, it deletes the copies that the swarm needs least, within a minute. It keeps
-each until the swarm's seed, the model's web server or a donor that the operator trusts has proved its own copy,
-unless you add --force.`,
+each until the swarm's seed, the model's web server or a donor that the operator trusts has proved its own copy.
+With --force any other donor's proof will do, and the command fails if that does not free enough. With
+--delete-last-copies it then deletes the rest of the excess too, even during a pause.`,
 		Example: "  kestrel config\n  kestrel config max-upload 5Mbit\n  kestrel config quiet-hours 18:00-23:00\n  kestrel config --unset max-upload",
 		Args:    takes(0, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			setsDisk := len(args) == 2 && args[0] == "disk"
+			force = force || lastCopies
 			switch {
 			case force && !setsDisk:
-				return errors.New("--force works only with a new disk size, as in `kestrel config disk 10GB --force`")
+				return errors.New("--force and --delete-last-copies work only with a new disk size, as in `kestrel config disk 10GB --force`")
 			case unset && len(args) != 1:
 				return errors.New("usage: kestrel config --unset NAME")
 			case unset || len(args) == 2:
@@ -61,7 +63,8 @@ unless you add --force.`,
 		},
 	}
 	cmd.Flags().BoolVar(&unset, "unset", false, "put the setting back to its default")
-	cmd.Flags().BoolVar(&force, "force", false, "shrink to a lower disk size even if that deletes the swarm's last copy of a slice")
+	cmd.Flags().BoolVar(&force, "force", false, "shrink to a lower disk size now, deleting only slices that another donor or the swarm's seed proves")
+	cmd.Flags().BoolVar(&lastCopies, lastCopiesFlag, false, "shrink to a lower disk size even if that deletes the swarm's last copy of a slice")
 	env.declareJSON(cmd)
 	return cmd
 }
@@ -114,7 +117,7 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 		return err
 	}
 
-	if !slices.Contains(volunteer.LiveSettings(), name) || name == "monthly-cap" {
+	if !slices.Contains(volunteer.LiveSettings(), name) || name == "monthly-cap" || name == "disk" {
 		if _, err := volunteer.EndLingering(ctx, env.dir); err != nil {
 			return err
 		}
@@ -122,7 +125,7 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	// The running process is told before the file is saved, so that it can be paused even when the file cannot be written.
 	running, unheard := env.reachRunning(ctx)
 	if force && running == nil {
-		return cmp.Or(unheard, errors.New("--force needs a donor that is running; start `kestrel donate`, and try again"))
+		return cmp.Or(unheard, volunteer.ErrNoDonor)
 	}
 	command, files := env.settingsUsers(ctx, running, name)
 	if name == "disk" && value == "" && command == "donate" && running == nil {
@@ -138,13 +141,13 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 		if overCache {
 			_, _ = running.Progress(ctx) // Any such call makes a donor start its chatter, which then takes the new cap.
 		}
-		if applied, err = running.Change(ctx, name, value, force); err != nil {
-			return err
+		if force {
+			err = forceDisk(ctx, env, running, value)
+		} else {
+			applied, err = running.Change(ctx, name, value, false)
 		}
-	}
-	if force {
-		if status, _ := running.Status(ctx); status.SacrificedSlices > 0 { // The disk has been freed, whether or not this is known.
-			env.note("Deleted %d slices of which no other copy could be found, so the swarm may have lost them.", status.SacrificedSlices)
+		if err != nil {
+			return err
 		}
 	}
 	switch {
@@ -162,8 +165,10 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 		return fmt.Errorf("saving %s for the next start: %w", name, err)
 	}
 	noteReach(env, name, value)
-	if setsDisk && !force && node.CancelLeaving(env.dir.Node(wire.Donor)) && running != nil {
-		env.note("The donor that is running is leaving the swarm. Restart it, and it will stay.")
+	if setsDisk && !force {
+		if err := stayDonor(env, running != nil); err != nil {
+			return err
+		}
 	}
 	if overCache && running == nil && unheard == nil {
 		if err := node.TrimCache(env.dir.Node(wire.Chatter), env.dir.Node(wire.Donor), int64(checked.node.limits.Cache)); err != nil {
@@ -174,6 +179,15 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 		return fmt.Errorf("the setting %s is saved but not applied, because %w; run this command again, or restart that kestrel", name, unheard)
 	}
 	return nil
+}
+
+// stayDonor takes back an unfinished `kestrel leave`, if there has been one.
+func stayDonor(env *environment, isRunning bool) error {
+	wasLeaving, err := node.CancelLeaving(env.dir.Node(wire.Donor))
+	if wasLeaving && isRunning && err == nil {
+		env.note("The donor that is running is leaving the swarm. Restart it, and it will stay.")
+	}
+	return err
 }
 
 // checkSpelling refuses to save a value that its flag takes, but that may not mean what the user wants. It has been set in checked.
@@ -236,7 +250,9 @@ func (env *environment) settingsUsers(ctx context.Context, running *control.Clie
 		if err == nil {
 			use(status.Settings["config"])
 		}
-		return status.Command, files
+		if status.Command != volunteer.LingerCommand {
+			return status.Command, files
+		}
 	}
 	if service, found := recordedService(env); found {
 		if i := slices.Index(service.Args, "--config"); i >= 0 {
@@ -377,7 +393,7 @@ func describeVolunteer(w io.Writer, status control.Status, leaving bool) {
 		fmt.Fprintf(w, "The donor is %s over its disk limit, because %s.\n", units.Bytes(status.ExcessBytes), status.Obstacle)
 	} else if status.ExcessBytes > 0 {
 		fmt.Fprintf(w, "The donor is %s over its disk limit, because it keeps each slice until another copy of it is proved "+
-			"by the swarm's seed, the model's web server or a donor that the operator trusts. To delete them now, run `kestrel config disk SIZE --force`.\n",
+			"by the swarm's seed, the model's web server or a donor that the operator trusts. To take any other donor's proof, run `kestrel config disk SIZE --force`.\n",
 			units.Bytes(status.ExcessBytes))
 	}
 	if t.Paused != "" {

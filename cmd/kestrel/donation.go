@@ -72,7 +72,9 @@ func runVolunteer(ctx context.Context, env *environment, run func(context.Contex
 			if err := env.cmd.Flags().Set("disk", size); err != nil {
 				return err
 			}
-			node.CancelLeaving(env.dir.Node(wire.Donor))
+			if _, err := node.CancelLeaving(env.dir.Node(wire.Donor)); err != nil {
+				return err
+			}
 		}
 		// These were applied as they were saved. Reading them again would undo what kestrel donate has asked for since.
 		for _, name := range volunteer.LiveSettings() {

@@ -174,7 +174,12 @@ func vacate(ctx context.Context, env *environment, o leaveOptions) error {
 		return err
 	}
 	defer lock.Close()
-	return env.dir.RemoveDonor(o.force)
+	unprovedBytes := env.dir.DonatedBytes()
+	err = env.dir.RemoveDonor(o.force)
+	if err == nil && o.force && unprovedBytes > 0 {
+		env.note("Deleted %s of slices without asking who else has them, so the swarm may have lost some.", unprovedBytes)
+	}
+	return err
 }
 
 // handOverAll hands over in one swarm after another. A slice that several list is deleted by the last, if the others have all been

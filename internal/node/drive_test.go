@@ -130,7 +130,7 @@ func TestADonorDeletesNothingFromAnotherDonorsDriveThatComesAfterItsStart(t *tes
 			t.Fatal(err)
 		}
 		d.SetLimits(node.Limits{DiskBytes: 1})
-		err := d.Donor().Force(t.Context(), 1)
+		err := d.Donor().Force(t.Context(), 1, true)
 		files, _ := store.Survey(folder)
 		if own && (err != nil || len(files) == s.Model.Len()) {
 			t.Errorf("its own drive still has %d slices: %v", len(files), err)

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -14,7 +16,10 @@ import (
 const leavingFile = "leaving"
 
 // MarkLeaving records that the owner of the donor in dir still wants the disk back.
-func MarkLeaving(dir string) { durable.CreateEmpty(filepath.Join(dir, leavingFile)) }
+func MarkLeaving(dir string) {
+	durable.CreateEmpty(filepath.Join(dir, leavingFile))
+	_ = durable.SyncDir(dir) // A donor that has lost the mark only keeps its copies.
+}
 
 // IsLeaving reports whether the donor in dir has been marked by MarkLeaving.
 func IsLeaving(dir string) bool {
@@ -23,7 +28,16 @@ func IsLeaving(dir string) bool {
 }
 
 // CancelLeaving undoes MarkLeaving, and reports whether there was a mark. A donor that is running goes on leaving.
-func CancelLeaving(dir string) bool { return os.Remove(filepath.Join(dir, leavingFile)) == nil }
+// The change is synced, since a mark that came back after a power cut would have the donor delete its copies.
+func CancelLeaving(dir string) (wasLeaving bool, _ error) {
+	if !IsLeaving(dir) {
+		return false, nil
+	}
+	if err := cmp.Or(os.Remove(filepath.Join(dir, leavingFile)), durable.SyncDir(dir)); err != nil {
+		return true, fmt.Errorf("the donor is still marked as leaving: %w", err)
+	}
+	return true, nil
+}
 
 // FinishLeaving is like Leave, but works in the background for as long as the donor runs. It keeps other swarms' slices.
 func (d *Donor) FinishLeaving() {

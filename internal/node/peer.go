@@ -79,7 +79,8 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 	}
 	if p.role == wire.Donor {
 		p.rollCall = rollcall.New(rollcall.Config{
-			Host: p.host, Metadata: p.metadata, Holdings: holdings, Trackers: p.trackerClient, Upload: p.up, Log: p.log,
+			Ration: p.trackerClient.Ration,
+			Host:   p.host, Metadata: p.metadata, Holdings: holdings, Trackers: p.trackerClient, Upload: p.up, Log: p.log,
 			InInvites: p.cfg.InInvites, Round: p.cfg.RollCallRound,
 		})
 		standIns.Counted = p.rollCall

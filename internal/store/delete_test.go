@@ -12,7 +12,7 @@ import (
 )
 
 func forced(slice retain.Slice) retain.Permit {
-	return new(retain.Donor).Judge(slice, retain.Force).Permit(nil)
+	return new(retain.Donor).Judge(slice, retain.Sacrifice).Permit(nil)
 }
 
 // lose deletes every file that the store has for a slice.

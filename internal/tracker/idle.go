@@ -50,7 +50,7 @@ func (t *Tracker) bearsOnPlans(p *index.Peer, r *wire.Report) bool {
 		return mayBeNewSource && t.lacksCopies()
 	}
 	sameStance := r.Standing == p.Standing && r.Following == p.Following && r.TakesStaged == p.TakesStaged
-	sameChoice := slices.Equal(t.index.ModelsAmong(r.Unwanted), p.Unwanted)
+	sameChoice := slices.Equal(index.ModelsAmong(t.index, r.Unwanted), p.Unwanted)
 	gainedRoom := r.FreeBytes/2 > p.FreeBytes
 	lost := slices.ContainsFunc(r.News, func(n wire.News) bool { return len(n.Dropped)+len(n.Unchecked) > 0 })
 	return lost || p.Quiet() || !sameStance || !sameChoice || gainedRoom

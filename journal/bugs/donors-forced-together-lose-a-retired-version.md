@@ -1,6 +1,6 @@
 # Donors that are forced a second apart lose half of a retired version that would have fitted
 
-**Inherent.** A donor cannot know who is forced next, so any order of deletion only chooses which slices bear the risk. Nothing goes but what an owner has forced out. Two fixes were built, and undone.
+**Fixed.**
 
 **Found by** an outside test of donors that shrink together.
 
@@ -28,4 +28,10 @@ Both scripts then held in eight runs of eight, although 17 slices were still los
 
 The last row is this bug with the versions exchanged. A donor cannot know who is forced next, so its order of deletion only chooses which version bears the risk.
 
-**Test.** None. Commit 56a64e4b has the script of this name, and `repairs-make-forced-donors-lose-a-retired-version`. `force-takes-current-copies-before-spare-retired-ones` and the three scripts above guard the present order.
+We then called the loss inherent. That holds only if the cap must be met at any cost.
+
+**Fix.** [`--force` needs a proof of each slice](../forced-caps.md). The last donor stops over its cap and says so, and only `--delete-last-copies` gives the version up.
+
+**Cost.** That donor stays over its cap although the swarm has room for everything, until doubled slices make way elsewhere.
+
+**Test.** `TestDonorsThatAreForcedOnProofsKeepOneCopyBetweenThem`. `force-takes-current-copies-before-spare-retired-ones` and the three scripts above guard the order.

@@ -2,7 +2,6 @@
 package volunteer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +22,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
-	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
@@ -194,31 +192,10 @@ func (p *Process) Change(ctx context.Context, name, value string, force bool) (a
 		err := p.BetweenReplies(ctx, func() error { return p.cfg.Donate(value) })
 		return err == nil, err
 	}
-	applied, err := p.apply(name, value, force)
-	if !applied || !force {
-		return applied, err
+	if force || name == ShrinkSetting {
+		return p.shrink(ctx, value, force)
 	}
-	return true, p.forceDisk(ctx, value)
-}
-
-// forceDisk has the donor, if there is one, shrink to a size. That can take a minute, in which other commands must still be obeyed.
-func (p *Process) forceDisk(ctx context.Context, value string) error {
-	p.mu.Lock()
-	running := p.donor
-	p.mu.Unlock()
-	var size units.Bytes
-	if err := size.Set(value); err != nil || running == nil {
-		return err
-	}
-	switch err := running.Donor().Force(ctx, int64(size)); {
-	case errors.Is(err, network.ErrPaused):
-		return fmt.Errorf("disk is set to %s, but the donor is still over that, because it cannot ask which of its copies are the swarm's last while %s; "+
-			"let it use the network and run this command again, or delete every copy now with `kestrel leave --force`",
-			size, cmp.Or(p.Traffic().Paused, "it is paused"))
-	case err != nil:
-		return fmt.Errorf("the donor has not shrunk to %s, because %w", size, err)
-	}
-	return nil
+	return p.apply(name, value, false)
 }
 
 // apply is Change, but deletes nothing.

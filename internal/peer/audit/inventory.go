@@ -29,7 +29,7 @@ var ErrBusy = errors.New("the donor is asked for its inventory too often")
 
 // An Inventory lists, by their indexes, the slices of one version that a donor says that it has.
 type Inventory struct {
-	// Undecided lists those that it may be about to delete, and Kept the others.
+	// Undecided lists those that it may be about to delete, or has yet to verify, and Kept the others.
 	Kept, Undecided []uint32
 	// Invite is the key of the named invite that the donor presented in its handshake.
 	Invite catalog.Key
@@ -82,8 +82,8 @@ func readIndexes(r *wire.Reader, m *manifest.Manifest) (indexes []uint32, _ erro
 
 // inventory answers AskInventory. Only a donor does, since what a chatter holds tells of its owner's chats.
 func (p *prover) inventory(from network.Conn, model manifest.ModelID) (messages []wire.Message) {
-	if stays := p.node.Stays(); !stays || !p.inventories.Allow(from.Subnet()) {
-		return []wire.Message{&wire.Refuse{Busy: stays}}
+	if lists := p.node.Lists(); !lists || !p.inventories.Allow(from.Subnet()) {
+		return []wire.Message{&wire.Refuse{Busy: lists}}
 	}
 	var kept, undecided []uint32
 	for _, m := range p.meta.All() { // The asker may be the first to have heard that the version is retired.
@@ -95,7 +95,7 @@ func (p *prover) inventory(from network.Conn, model manifest.ModelID) (messages 
 			hash := m.Slice(i).Hash
 			switch marked := p.node.Deleting(hash); { // The mark is read first, as in keeps.
 			case !p.holdings.Durable(hash):
-			case marked:
+			case marked, !p.node.Counts(hash):
 				undecided = append(undecided, uint32(i))
 			default:
 				kept = append(kept, uint32(i))

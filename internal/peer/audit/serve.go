@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -25,12 +26,17 @@ const (
 	sampleBurst = 64
 )
 
+// NewRation returns the limiter for all the proofs of samples that a node gives to its peers.
+func NewRation() *network.SubnetLimiter { return network.NewSubnetLimiter(samplesPerS, sampleBurst) }
+
 // Node describes the node that answers challenges.
 type Node struct {
 	// Keeper reports whether it is a donor that intends to keep its slices.
 	Keeper func() bool
-	// Stays, if it is set, is like Keeper, but is true for a donor that enrolment leaves out too.
-	Stays func() bool
+	// Lists, if it is set, reports whether it is a donor that has its drive, and so says what it has. Otherwise Keeper does.
+	Lists func() bool
+	// Counts, if it is set, reports whether it has verified a slice since it started, and intends to keep it.
+	Counts func(manifest.Hash) bool
 	// Checking reports whether it is a donor that has not yet verified what it found on its disk, or a node that is stopping.
 	Checking func() bool
 	// Deleting reports whether it may be about to delete a slice.
@@ -41,6 +47,8 @@ type Node struct {
 	Find func(manifest.Hash) (manifest.Slice, bool)
 	// Custody, if it is set, says how it keeps a slice.
 	Custody func(manifest.Hash) wire.Custody
+	// Ration, if it is set, is from NewRation, and is shared with whatever else gives proofs.
+	Ration *network.SubnetLimiter
 	// Served, if it is set, has the files from which a seed proves the slices of retired versions.
 	Served *store.Served
 	// Upload, if it is set, is the owner's cap on the rate of upload.
@@ -72,12 +80,15 @@ func newProver(host *network.Host, meta *metadata.Store, holdings store.Reader, 
 	if node.Custody == nil {
 		node.Custody = func(manifest.Hash) wire.Custody { return wire.Custody{} }
 	}
-	if node.Stays == nil {
-		node.Stays = node.Keeper
+	if node.Lists == nil {
+		node.Lists = node.Keeper
+	}
+	if node.Counts == nil {
+		node.Counts = func(manifest.Hash) bool { return true }
 	}
 	p := &prover{
 		host: host, meta: meta, holdings: holdings, node: node,
-		samples:     network.NewSubnetLimiter(samplesPerS, sampleBurst),
+		samples:     cmp.Or(node.Ration, NewRation()),
 		inventories: network.NewSubnetLimiter(inventoryUnitsPerS, inventoryBurst),
 		allowances:  []allowance{smallAllowance(node.Upload), trustedAllowance(node.Upload)},
 	}

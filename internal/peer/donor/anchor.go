@@ -76,7 +76,8 @@ func (d *Donor) askAnchor(ctx context.Context, e errand, patience time.Duration,
 	}
 	ctx, cancel := context.WithTimeout(ctx, challengeTimeout)
 	defer cancel()
-	claim := audit.Claim{Peer: e.Peer, Samples: e.samples, Keeper: !d.isSeed(e.Peer.ID), Patience: patience, StopAfter: e.stopAfter}
+	mustKeep := !d.isSeed(e.Peer.ID) && !e.anyDonor
+	claim := audit.Claim{Peer: e.Peer, Samples: e.samples, Keeper: mustKeep, Patience: patience, StopAfter: e.stopAfter}
 	testimony, err := d.examineWitness(ctx, claim)
 	if answered := err == nil || len(testimony.Proved) > 0; answered && d.isSeed(e.Peer.ID) {
 		d.way.withheld.hear(e.Peer.ID, true)
@@ -85,7 +86,7 @@ func (d *Donor) askAnchor(ctx context.Context, e errand, patience time.Duration,
 		if proof.Imported { // The witness may have files of its own for the other slices.
 			continue
 		}
-		if !retain.Anchored(d.cfg.Metadata.Catalog(), proof) {
+		if !e.anyDonor && !retain.Anchored(d.cfg.Metadata.Catalog(), proof) {
 			return errUntrusted
 		}
 		if !proved(proof) {

@@ -28,6 +28,7 @@ func (d *Donor) judge(hash manifest.Hash, purpose retain.Purpose) retain.Step {
 func (d *Donor) delete(step retain.Step, proofs ...retain.Proof) bool {
 	if step.HandsOn(proofs...) {
 		d.vacancy.Load().handedOn.Store(step.Hash(), true)
+		d.cfg.Trackers.Deleting(step.Hash()) // The mark stays, since the slice will go with no further proof in this swarm.
 	}
 	if err := d.checkOwner(); err != nil {
 		d.deleteErr.Store(&err)
@@ -63,6 +64,8 @@ type errand struct {
 	progress *progress
 	// stopAfter is audit.Claim.StopAfter.
 	stopAfter time.Duration
+	// anyDonor means that the witness need be no anchor, and may be leaving.
+	anyDonor bool
 }
 
 func errandsOf(plan []retain.Deletion) (errands []errand) {
@@ -109,7 +112,7 @@ func (d *Donor) deleteProved(ctx context.Context, e errand, purpose retain.Purpo
 		scarcer := make(map[manifest.Hash]bool)
 		proved := make(map[manifest.Hash]bool)
 		var lookedAt time.Time
-		err = d.askAnchor(ctx, errand{Anchor: e.Anchor, samples: batch, stopAfter: e.stopAfter}, patience, func(proof retain.Proof) bool {
+		err = d.askAnchor(ctx, errand{Anchor: e.Anchor, samples: batch, stopAfter: e.stopAfter, anyDonor: purpose == retain.Force}, patience, func(proof retain.Proof) bool {
 			provedAny = true
 			proved[proof.Hash] = true
 			if time.Since(lookedAt) > relookEvery {

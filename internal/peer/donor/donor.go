@@ -70,6 +70,8 @@ type Donor struct {
 	webRests webRests
 	// onWeb holds the imported slices that a web origin has sent right, as keys of type webSlice.
 	onWeb sync.Map
+	// webCheckTime, unless it is zero, takes the place of the constant of that name.
+	webCheckTime time.Duration
 
 	// unwritable limits the warnings that the disk refuses writes.
 	unwritable rate.Sometimes

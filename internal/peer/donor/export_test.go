@@ -111,5 +111,14 @@ func CanvassTwice(ctx context.Context, d *Donor) {
 // Force has a donor meet its present cap at any cost.
 func Force(ctx context.Context, d *Donor) error {
 	_, capBytes := d.cfg.Store.Room.Usage()
-	return d.Force(ctx, capBytes)
+	return d.Force(ctx, capBytes, true)
 }
+
+// ForceOnProofs has a donor come as near to its present cap as others' proofs allow.
+func ForceOnProofs(ctx context.Context, d *Donor) error {
+	_, capBytes := d.cfg.Store.Room.Usage()
+	return d.Force(ctx, capBytes, false)
+}
+
+// HurryWebChecks makes a leaver ask a web origin for only one slice of its imports at a time.
+func HurryWebChecks(d *Donor) { d.webCheckTime = time.Nanosecond }

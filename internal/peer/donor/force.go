@@ -1,6 +1,7 @@
 package donor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -10,8 +11,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 const (
@@ -31,51 +32,83 @@ const (
 // errCapChanged ends a forced deletion, since the owner has forced only the cap that it began with.
 var errCapChanged = errors.New("another command has changed the setting disk meanwhile")
 
+// ErrLastCopies means that Force has stopped before the slices that nobody else has proved.
+var ErrLastCopies = errors.New("nobody has proved another copy of the slices that are left, so they may be the swarm's last")
+
 // A forcing is one call of Force.
 type forcing struct {
 	donor    *Donor
 	capBytes int64
-	stop     context.CancelCauseFunc
-	found    *survey
-	// refused holds the slices that an origin has turned out to lack, and flawed their versions.
-	refused    map[manifest.Hash]bool
-	flawed     map[manifest.ModelID]bool
+	// sacrifices means that the cap is to be met even with last copies.
+	sacrifices bool
+	// offline means that it is to be met although nobody can be asked.
+	offline    bool
+	stop       context.CancelCauseFunc
+	found      *survey
+	proofs     *proofSearch
 	settlement retain.Settlement
 	// ordered is the memory that each call of orderBy uses again.
 	ordered []retain.Candidate
 	unmark  func()
 }
 
-// Force deletes slices until the donor is within a disk cap that has just been set, even if they are the swarm's last copies. Those
-// go last, as far as other holders' word can tell. A node that is paused hears no such word, so Force then ends with network.ErrPaused.
-func (d *Donor) Force(ctx context.Context, capBytes int64) error {
+// Force deletes slices until the donor is within a disk cap that has just been set. Each needs a proof, which any other donor may give,
+// so Force may end with ErrLastCopies, or with network.ErrPaused if the node is paused.
+//
+// If sacrifices is set it waits only briefly for proofs, and then deletes the rest too, even if the node was paused at the start. The
+// last copies go last, as far as other holders' word can tell.
+func (d *Donor) Force(ctx context.Context, capBytes int64, sacrifices bool) error {
 	d.forcing.Add(1)
 	defer d.forcing.Add(-1)
 	d.sacrificed.Store(0)
 
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	f := &forcing{
-		donor: d, capBytes: capBytes, stop: stop, found: d.newSurvey(), unmark: func() {},
-		refused: make(map[manifest.Hash]bool), flawed: make(map[manifest.ModelID]bool),
-	}
+	f := &forcing{donor: d, capBytes: capBytes, sacrifices: sacrifices, stop: stop, found: d.newSurvey(), unmark: func() {}}
+	f.proofs = newProofSearch(f.found)
+	f.offline = sacrifices && d.cfg.Host.Paused()
 	defer f.mark(nil)
-	if f.due(ctx) {
-		// Even a short pause cuts off the answers that are on their way.
-		_, unwatch := ctxtime.Watch(ctx, forceWatchEvery, func(ctx context.Context) error { f.due(ctx); return nil })
-		defer unwatch()
-		f.mark(d.cfg.Store.List())
-		f.makeWayBriefly(ctx)
-		f.explore(ctx)
-		f.settle(ctx)
+	switch {
+	case !f.due(ctx):
+	case f.offline:
+		f.found.choose(slices.Collect(d.cfg.Store.AllWithQuarantined))
+		f.sacrificeRest(ctx)
+	default:
+		f.shrink(ctx)
 	}
 	if ctx.Err() == nil {
 		d.cfg.Store.Cache.Trim()
 	}
-	if err := d.DeleteErr(); err != nil && d.forcedBytes() > 0 {
-		return err
+	switch {
+	case d.forcedBytes() <= 0, ctx.Err() != nil && d.DeleteErr() == nil:
+		return context.Cause(ctx)
+	case sacrifices:
+		return d.DeleteErr()
 	}
-	return context.Cause(ctx)
+	return cmp.Or(d.Obstacle(), ErrLastCopies)
+}
+
+// shrink deletes the excess with the help of the other holders.
+func (f *forcing) shrink(ctx context.Context) {
+	// Even a short pause cuts off the answers that are on their way.
+	_, unwatch := ctxtime.Watch(ctx, forceWatchEvery, func(ctx context.Context) error { f.due(ctx); return nil })
+	defer unwatch()
+	f.mark(f.donor.cfg.Store.List())
+	f.makeWayBriefly(ctx)
+	f.explore(ctx)
+	if !f.due(ctx) {
+		return
+	}
+	if !f.sacrifices {
+		f.settle(ctx, ctx)
+		f.proveRest(ctx)
+		return
+	}
+	proving, cancel := context.WithTimeout(ctx, forcePatience)
+	defer cancel()
+	f.settle(ctx, proving)
+	f.proofs.delete(proving, f.orderBy(f.proofs.adjust), f.proofs.anyHolders)
+	f.sacrificeRest(ctx)
 }
 
 // due reports whether more is to be deleted. It ends ctx if the cap has changed, or the node has been paused.
@@ -85,7 +118,7 @@ func (f *forcing) due(ctx context.Context) bool {
 		f.stop(errCapChanged)
 	}
 	over := d.forcedBytes() > 0
-	if over && d.cfg.Host.Paused() {
+	if over && d.cfg.Host.Paused() && !f.offline {
 		f.stop(network.ErrPaused)
 	}
 	return over && ctx.Err() == nil
@@ -115,11 +148,9 @@ func (f *forcing) explore(ctx context.Context) {
 	}
 }
 
-// settle deletes the rest of the excess, as a retain.Settlement says. Donors whose word keeps changing are heeded for sweepPatience.
-func (f *forcing) settle(ctx context.Context) {
-	if !f.due(ctx) {
-		return
-	}
+// settle deletes spare slices, as a retain.Settlement says. Donors whose word keeps changing are heeded for sweepPatience. Once proving
+// has ended, their word is enough.
+func (f *forcing) settle(ctx, proving context.Context) {
 	d := f.donor
 	var pause time.Duration
 	for began := time.Now(); f.due(ctx) && time.Since(began) < sweepPatience; {
@@ -132,9 +163,47 @@ func (f *forcing) settle(ctx context.Context) {
 		asked := time.Now()
 		f.found.askAgain(ctx)
 		pause = rand.N(minSettlePause + min(time.Since(asked), forceLookupTimeout))
-		f.delete(ctx, f.settlement.Spare(f.order(), d.forcedBytes()))
+		spare := f.settlement.Spare(f.order(), d.forcedBytes())
+		f.proofs.delete(proving, spare, f.proofs.anyHolders)
+		if f.sacrifices && proving.Err() != nil {
+			f.sacrifice(ctx, spare)
+		}
 	}
-	f.delete(ctx, f.order())
+}
+
+// proveRest deletes whatever else anybody proves. A holder refuses a slice that it has marked, so this donor takes its own marks away,
+// and asks again for a while. That is longer if a holder is undecided, since it may be a forced donor that is still exploring.
+func (f *forcing) proveRest(ctx context.Context) {
+	d := f.donor
+	f.mark(nil)
+	clear(f.proofs.failures)
+	for progressAt := time.Now(); f.due(ctx) && d.DeleteErr() == nil; f.found.askAgain(ctx) {
+		excessBytes := d.forcedBytes()
+		fruitless := time.Since(progressAt)
+		f.proofs.delete(ctx, f.orderBy(f.proofs.adjust), f.proofs.anyHolders)
+		if d.forcedBytes() < excessBytes {
+			progressAt = time.Now()
+			fruitless = 0
+		}
+		if d.forcedBytes() <= 0 || fruitless >= f.patienceForRest() {
+			return
+		}
+		ctxtime.Sleep(ctx, minSettlePause+rand.N(time.Second))
+	}
+}
+
+// patienceForRest returns how long it is worth asking again for the slices that are left.
+func (f *forcing) patienceForRest() (patience time.Duration) {
+	for _, c := range f.orderBy(f.proofs.adjust) {
+		i, _ := f.found.position(c.Slice.Hash)
+		if len(mentionsOf(f.found.undecided, i)) > 0 {
+			return forceSearchTimeout + forceLookupTimeout + forcePatience
+		}
+		if len(f.found.witnessesIn(i, f.found.kept, f.found.uncounted, f.found.stale)) > 0 {
+			patience = forceLookupTimeout
+		}
+	}
+	return patience
 }
 
 // mark makes the donor vouch for all but some slices (witness.go).
@@ -146,9 +215,7 @@ func (f *forcing) mark(hashes []manifest.Hash) {
 // order is orderBy, for all that has been heard and refused so far.
 func (f *forcing) order() []retain.Candidate {
 	return f.orderBy(func(hash manifest.Hash, version manifest.ModelID, sources retain.Sources) retain.Sources {
-		sources.Probable = sources.Probable && !f.flawed[version]
-		sources.Presumed = sources.Presumed && !f.refused[hash]
-		return f.settlement.Discount(hash, sources)
+		return f.settlement.Discount(hash, f.proofs.adjust(hash, version, sources))
 	})
 }
 
@@ -156,11 +223,10 @@ func (f *forcing) order() []retain.Candidate {
 // changed their sources. It overwrites its last result.
 func (f *forcing) orderBy(adjust func(manifest.Hash, manifest.ModelID, retain.Sources) retain.Sources) []retain.Candidate {
 	d := f.donor
-	files := d.cfg.Store
 	now := d.situation()
 	f.ordered = slices.Grow(f.ordered[:0], len(f.found.hashes))
 	for i, hash := range f.found.hashes {
-		if sound := files.Has(hash) && !files.Imports.Linked(hash); sound || files.Quarantine.Has(hash) {
+		if hasFileOf(d.cfg.Store, hash) {
 			s := f.found.sample(i)
 			sources := adjust(hash, s.Ref.Model, f.found.sources(i, s.Ref.Model))
 			f.ordered = append(f.ordered, retain.Candidate{Slice: s.Slice, Place: now.Place(d.about(hash), sources)})
@@ -170,14 +236,31 @@ func (f *forcing) orderBy(adjust func(manifest.Hash, manifest.ModelID, retain.So
 	return f.ordered
 }
 
-// delete deletes some slices in turn, for as long as that is due.
-func (f *forcing) delete(ctx context.Context, candidates []retain.Candidate) {
+// hasFileOf reports whether a store has a file of its own, sound or damaged, for a slice.
+func hasFileOf(files *store.Store, hash manifest.Hash) bool {
+	sound := files.Has(hash) && !files.Imports.Linked(hash)
+	return sound || files.Quarantine.Has(hash)
+}
+
+// sacrificeRest deletes the rest of the excess with no proof. It first verifies the files that the donor has not read since it started,
+// or it might keep damaged ones in place of sound last copies.
+func (f *forcing) sacrificeRest(ctx context.Context) {
+	d := f.donor
+	unchecked := slices.DeleteFunc(d.cfg.Store.List(), func(hash manifest.Hash) bool { return !d.cfg.Trackers.AwaitsCheck(hash) })
+	if f.due(ctx) && len(unchecked) > 0 && d.cfg.Store.Checker.CheckOnly(ctx, unchecked) == nil {
+		d.cfg.Trackers.Checked(unchecked...)
+	}
+	f.sacrifice(ctx, f.order())
+}
+
+// sacrifice deletes some slices in turn with no proof, for as long as that is due.
+func (f *forcing) sacrifice(ctx context.Context, candidates []retain.Candidate) {
 	d := f.donor
 	d.removing.Lock()
 	defer d.removing.Unlock()
 	for _, c := range candidates {
-		deleted := f.due(ctx) && d.delete(d.judge(c.Slice.Hash, retain.Force))
-		if deleted && c.Place.MayBeLast() {
+		deleted := f.due(ctx) && d.delete(d.judge(c.Slice.Hash, retain.Sacrifice))
+		if deleted && !c.Place.Safe() {
 			d.sacrificed.Add(1)
 		}
 	}
@@ -186,45 +269,27 @@ func (f *forcing) delete(ctx context.Context, candidates []retain.Candidate) {
 // trackerIsCatchingUp reports whether lookups are answered only by trackers that may not have heard from every donor yet.
 func (d *Donor) trackerIsCatchingUp() bool { return d.cfg.Trackers.InTouch() && !d.cfg.Trackers.Led() }
 
-// Sacrificed returns how many slices the latest call of Force has deleted without hearing of another copy.
+// Sacrificed returns how many slices the latest call of Force has deleted with no proof of another copy.
 func (d *Donor) Sacrificed() int64 { return d.sacrificed.Load() }
 
 // forcedBytes returns how much Force has yet to delete. No copy goes for the sake of a download, which is given up instead.
 func (d *Donor) forcedBytes() int64 { return d.cfg.Store.Room.FinishedExcessBytes() }
 
-// deleteSafely deletes slices that are sure to keep a source. One that an origin only probably has needs a proof of its own, which is
-// sought for as long as patience.
+// deleteSafely deletes the slices that an anchor proves within patience, and those that need no proof.
 func (f *forcing) deleteSafely(ctx context.Context, patience time.Duration) {
-	d := f.donor
-	found := f.found
-	now := d.situation()
-	hopeful := f.orderBy(func(_ manifest.Hash, _ manifest.ModelID, sources retain.Sources) retain.Sources {
-		sources.Anchored = sources.Probable
+	hopeful := f.orderBy(func(hash manifest.Hash, version manifest.ModelID, sources retain.Sources) retain.Sources {
+		i, _ := f.found.position(hash)
+		sources.Anchored = len(f.proofs.anchors(i, version)) > 0
 		return sources
 	})
+	hopeful = slices.DeleteFunc(hopeful, func(c retain.Candidate) bool { return !c.Place.Safe() })
+	if f.sacrifices {
+		f.sacrifice(ctx, slices.DeleteFunc(slices.Clone(hopeful), func(c retain.Candidate) bool { return !c.Place.LosesNothing() }))
+	}
 	proving, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for batch := range slices.Chunk(hopeful, wire.MaxHashedSpots) {
-		var plan []retain.Deletion
-		var needNoProof []retain.Candidate
-		for _, c := range batch {
-			i, _ := found.position(c.Slice.Hash)
-			ref := found.sample(i).Ref
-			if now.Place(d.about(c.Slice.Hash), found.sources(i, ref.Model)).Safe() {
-				needNoProof = append(needNoProof, c)
-			} else if origin, _ := found.originOf(i, ref.Model); c.Place.Safe() && proving.Err() == nil {
-				plan = append(plan, retain.Deletion{Ref: ref, Slice: c.Slice, Anchors: []retain.Anchor{origin}})
-			}
-		}
-		for _, e := range errandsOf(plan) {
-			e.refuses = func(hash manifest.Hash) { f.refused[hash] = true }
-			_, _ = d.deleteProved(proving, e, retain.Force, witnessTimeout) // What is not proved goes later, if it must.
-		}
-		for _, deletion := range plan {
-			f.flawed[deletion.Ref.Model] = f.flawed[deletion.Ref.Model] || f.refused[deletion.Slice.Hash]
-		}
-		f.delete(ctx, needNoProof)
-	}
+	f.proofs.delete(proving, hopeful, f.proofs.anchors) // What is not proved goes later, if it must.
+	clear(f.proofs.failures)
 }
 
 // makeWayBriefly is like makeWay, but returns after forceSearchTimeout, even if another search is holding it up.

@@ -83,7 +83,7 @@ func TestAPauseOrAnotherCapEndsAForcedDeletion(t *testing.T) {
 			capBytes := old.Bytes() - int64(old.Len()/2)*trackertest.SliceBytes
 			d.Store.Room.SetLimits(capBytes, 0)
 			asked.Store(new(func() { interrupt(d) }))
-			err := d.Donor.Force(t.Context(), capBytes)
+			err := d.Donor.Force(t.Context(), capBytes, true)
 			if lost := lostSlices(old, donors); lost > 0 || err == nil {
 				t.Errorf("%d slices have no copy left, and the deletion ended with %v", lost, err)
 			}

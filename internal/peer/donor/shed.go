@@ -54,7 +54,7 @@ const (
 )
 
 var errAwaitsAnchor = fmt.Errorf("%w; they will be deleted once one is, or once the operator discards their version, "+
-	"or at once if you run `kestrel config disk SIZE --force`", ErrUnanchored)
+	"or on any other donor's proof if you run `kestrel config disk SIZE --force`", ErrUnanchored)
 
 // ErrOtherSwarm tells an owner why no shedding can meet a disk cap.
 var ErrOtherSwarm = errors.New("the slices that were donated to another swarm take more than the disk limit by themselves; " +

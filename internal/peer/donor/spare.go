@@ -18,7 +18,8 @@ import (
 
 const (
 	inventoriesAtOnce = 32
-	// Every meetEvery, a donor looks up the other holders of meetSlices of its slices.
+	// A donor looks up the other holders of meetSlices of its slices after firstMeet, and then at intervals that double up to meetEvery.
+	firstMeet  = 2 * time.Second
 	meetEvery  = 15 * time.Minute
 	meetSlices = 32
 )
@@ -27,9 +28,9 @@ const (
 type inventory struct {
 	peer  wire.Peer
 	model *manifest.Manifest
-	// indexes lists the slices that it keeps. They are in uncounted instead if enrolment leaves the donor out.
+	// indexes lists the slices that it keeps. They are in uncounted instead if enrolment leaves the donor out, or it is a suspect.
 	indexes, uncounted []uint32
-	// undecided lists the slices that it may be about to delete.
+	// undecided lists the slices that it may be about to delete, or has yet to verify.
 	undecided []uint32
 	// stale takes the place of indexes and uncounted, once the donor has failed to answer again.
 	stale []uint32
@@ -97,12 +98,12 @@ func keepersOf(hashes []manifest.Hash, inventories []inventory) map[manifest.Has
 // meetHolders keeps other holders of the donor's slices in the address book, for askRemembered, until ctx ends. By fetching, a donor
 // hears only of those that came before it. A change of models moves copies, so that is a time to look too.
 func (d *Donor) meetHolders(ctx context.Context) {
-	for {
+	for pause := firstMeet; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-d.cfg.Metadata.Changed():
-		case <-time.After(meetEvery):
+		case <-time.After(pause):
 		}
 		var samples []audit.Sample
 		for hashes := range batches(d.cfg.Store, meetSlices) {
@@ -112,7 +113,9 @@ func (d *Donor) meetHolders(ctx context.Context) {
 			break
 		}
 		lookup, cancel := context.WithTimeout(ctx, witnessTimeout)
-		lookUp(lookup, samples, d.cfg.Trackers.AnyHolders)
+		if len(lookUp(lookup, samples, d.cfg.Trackers.AnyHolders)) > 0 || pause < wire.Silence {
+			pause = min(2*pause, meetEvery)
+		}
 		cancel()
 	}
 }
@@ -134,7 +137,7 @@ func (d *Donor) askRemembered(ctx context.Context, samples []audit.Sample, patie
 	return held
 }
 
-// askInventories returns the inventories of those of some donors that answer in time. One that is leaving does not.
+// askInventories returns the inventories of those of some donors that answer in time.
 func (d *Donor) askInventories(ctx context.Context, possible roster, patience time.Duration) (inventories []inventory) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

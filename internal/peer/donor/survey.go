@@ -29,6 +29,8 @@ type survey struct {
 	tracked []trackersWord
 	// asked holds every donor that has been asked for its inventory, and answered those that gave it the last time.
 	asked, answered roster
+	// doubted holds the donors whose copies a tracker does not count, since they have failed an audit or are leaving.
+	doubted map[wire.PeerID]bool
 	// inventories holds the latest that each donor has given.
 	inventories []inventory
 	// kept, uncounted, undecided and stale hold what the lists of those names in the inventories say of the slices.
@@ -48,7 +50,9 @@ type trackersWord struct{ answered, onSeed bool }
 // A mention says that a slice is in a list of one of survey.inventories. Lists of them are sorted by slice.
 type mention struct{ slice, inventory int32 }
 
-func (d *Donor) newSurvey() *survey { return &survey{donor: d, asked: make(roster)} }
+func (d *Donor) newSurvey() *survey {
+	return &survey{donor: d, asked: make(roster), doubted: make(map[wire.PeerID]bool)}
+}
 
 // take asks donors and origins about some slices. Each answer may take as long as patience.
 func (s *survey) take(ctx context.Context, hashes []manifest.Hash, patience time.Duration) {
@@ -81,7 +85,14 @@ func (s *survey) position(hash manifest.Hash) (int, bool) {
 // ask returns the inventories of those of some donors that answer in time, and notes all of them for askAgain.
 func (s *survey) ask(ctx context.Context, donors roster, patience time.Duration) []inventory {
 	s.asked.merge(donors)
-	return s.donor.askInventories(ctx, donors, patience)
+	inventories := s.donor.askInventories(ctx, donors, patience)
+	for i := range inventories {
+		if inv := &inventories[i]; s.doubted[inv.peer.ID] {
+			inv.uncounted = append(inv.uncounted, inv.indexes...)
+			inv.indexes = nil
+		}
+	}
+	return inventories
 }
 
 // askAgain renews the inventories. A donor that was busy or silent may be back, but is not waited for as long as the others.
@@ -170,13 +181,30 @@ func (s *survey) mentions(list func(inventory) []uint32) (all []mention) {
 
 // donorsIn returns the donors that some mentions name for a slice.
 func (s *survey) donorsIn(mentions []mention, i int) (donors []wire.PeerID) {
-	at, _ := slices.BinarySearchFunc(mentions, i, func(m mention, i int) int { return int(m.slice) - i })
-	for ; at < len(mentions) && int(mentions[at].slice) == i; at++ {
-		if id := s.inventories[mentions[at].inventory].peer.ID; !slices.Contains(donors, id) {
+	for _, m := range mentionsOf(mentions, i) {
+		if id := s.inventories[m.inventory].peer.ID; !slices.Contains(donors, id) {
 			donors = append(donors, id)
 		}
 	}
 	return donors
+}
+
+// witnessesIn returns the donors that some lists of mentions name for a slice.
+func (s *survey) witnessesIn(i int, lists ...[]mention) (witnesses []retain.Anchor) {
+	for _, mentions := range lists {
+		for _, m := range mentionsOf(mentions, i) {
+			peer := s.inventories[m.inventory].peer
+			witnesses = append(witnesses, retain.Anchor{Peer: peer, Relayed: !s.donor.cfg.Host.Reaches(peer)})
+		}
+	}
+	return witnesses
+}
+
+func mentionsOf(mentions []mention, i int) []mention {
+	bySlice := func(m mention, i int) int { return int(m.slice) - i }
+	first, _ := slices.BinarySearchFunc(mentions, i, bySlice)
+	end, _ := slices.BinarySearchFunc(mentions, i+1, bySlice)
+	return mentions[first:end]
 }
 
 // askDonors fills in everything that does not concern origins.
@@ -190,8 +218,12 @@ func (s *survey) askDonors(ctx context.Context, patience time.Duration) {
 		}
 	}
 	asked := make(roster)
-	s.lookUp(ctx, func(i int) bool { return listed[i] }, patience, d.cfg.Trackers.Holders, func(i int, h holding) {
-		s.tracked[i] = trackersWord{answered: true, onSeed: len(d.donorsAmong(h.holders)) < len(h.holders)}
+	s.lookUp(ctx, func(i int) bool { return listed[i] }, patience, d.cfg.Trackers.PossibleHolders, func(i int, h holding) {
+		s.tracked[i] = trackersWord{answered: true}
+		for _, holder := range h.holders {
+			s.tracked[i].onSeed = s.tracked[i].onSeed || (holder.Whole && d.isSeed(holder.ID))
+			s.doubted[holder.ID] = !holder.Whole
+		}
 		asked.add(h.Ref.Model, h.holders...)
 	})
 	// The tracker may have gone before the donor has noticed. Only an answer shows that it has not.
@@ -264,7 +296,9 @@ func (s *survey) askOrigins(ctx context.Context, patience time.Duration) {
 func (s *survey) originOf(i int, version manifest.ModelID) (_ retain.Anchor, found bool) {
 	origin, found := s.origins[version]
 	denied := s.tracked[i] == trackersWord{answered: true} && !origin.OnWeb() && s.donor.about(s.hashes[i]).Listed
-	return origin, found && !denied
+	// A web server may be that of another model, which shares only some of the slices.
+	lacks := origin.OnWeb() && !origin.Model.Contains(s.hashes[i])
+	return origin, found && !denied && !lacks
 }
 
 // sources returns what is known of a slice's other copies.

@@ -1,6 +1,7 @@
 package donor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -135,17 +136,17 @@ func (d *Donor) CheckImportsHandedOn(ctx context.Context) error {
 	}
 	if last > 0 {
 		return fmt.Errorf("%w (%d slices), so the swarm may lose that model without this donor; "+
-			"try again once the file can be read and another donor has room, or leave all the same with `kestrel leave --force`, which keeps your file", ErrLastImport, last)
+			"try again once the file can be read and another donor has room, or a web server has had time to send them all, or leave all the same with `kestrel leave --force`, which keeps your file", ErrLastImport, last)
 	}
 	return nil
 }
 
-// webSampleTime is how long a leaver goes on downloading proofs of an import, if all come right. The whole model might take days.
-const webSampleTime = 30 * time.Second
+// webCheckTime is how long a leaver downloads proofs of an import, before it reports what is left. The whole model might take days.
+const webCheckTime = 30 * time.Second
 
-// unprovedOnWeb is unprovedBy for a web origin. It must send the last wanted slice of each file, which shows a missing or shortened
-// one, and then others at random. A leaver asks again every few seconds, so what has come right is remembered, but each call needs one
-// fresh slice.
+// unprovedOnWeb is unprovedBy for a web origin, which must send every slice. The last wanted one of each file comes first, since it
+// shows a missing or shortened file. A leaver asks again every few seconds, so what has come right is remembered, but each call needs
+// one fresh slice.
 func (d *Donor) unprovedOnWeb(ctx context.Context, origin retain.Anchor, samples []audit.Sample) []audit.Sample {
 	unproved := func(among []audit.Sample) []audit.Sample {
 		return slices.DeleteFunc(slices.Clone(among), func(s audit.Sample) bool {
@@ -160,15 +161,14 @@ func (d *Donor) unprovedOnWeb(ctx context.Context, origin retain.Anchor, samples
 	if slices.ContainsFunc(samples, hopeless) {
 		return samples
 	}
-	ends := unproved(lastOfEachFile(origin.Model, samples))
-	asked := slices.Concat(ends, shuffled(unproved(samples)))
+	asked := slices.Concat(unproved(lastOfEachFile(origin.Model, samples)), unproved(samples))
 	if len(asked) == 0 {
 		asked = samples[:1]
 	}
 	began := time.Now()
 	fresh := make(map[manifest.Hash]bool)
-	for i, s := range asked {
-		if i >= len(ends) && time.Since(began) > webSampleTime {
+	for _, s := range asked {
+		if len(fresh) > 0 && time.Since(began) > cmp.Or(d.webCheckTime, webCheckTime) {
 			break
 		}
 		if fresh[s.Slice.Hash] {
@@ -180,7 +180,7 @@ func (d *Donor) unprovedOnWeb(ctx context.Context, origin retain.Anchor, samples
 		fresh[s.Slice.Hash] = true
 		d.onWeb.Store(webSlice{origin.URL, s.Slice.Hash}, true)
 	}
-	return nil
+	return unproved(samples)
 }
 
 // lastOfEachFile returns those of some of m's slices that lie furthest on in any of its files.

@@ -85,3 +85,26 @@ func TestWithheldRoomIsOfferedOnceTheWebServerIsBack(t *testing.T) {
 		t.Error("it still withholds the room")
 	}
 }
+
+func TestASampleFromAWebServerDoesNotStandForAnImport(t *testing.T) {
+	t.Parallel()
+	s, m, _, n := twoModels(t)
+	s.Seed.Stop()
+	must(t, s.Folder.AddURL(m, "http://site.invalid/m.gguf"))
+	distrust(t, s, n)
+	imported := []manifest.Hash{m.Slice(1).Hash, m.Slice(2).Hash, m.Slice(3).Hash}
+	web := &truncatedWeb{slices: m.Len()}
+	d, files := twin(t, n, donor.Config{Web: web, Imports: func() []manifest.Hash { return imported }})
+	for _, hash := range imported {
+		storetest.Lose(files, hash)
+	}
+	donor.HurryWebChecks(d)
+	for range imported {
+		if err := d.CheckImportsHandedOn(t.Context()); (err == nil) != (web.sent == len(imported)) {
+			t.Errorf("with %d of %d slices downloaded, the check gives %v", web.sent, len(imported), err)
+		}
+	}
+	if web.sent != len(imported) {
+		t.Errorf("it has downloaded %d slices of %d", web.sent, len(imported))
+	}
+}

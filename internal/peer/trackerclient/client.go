@@ -69,6 +69,8 @@ type Config struct {
 type Client struct {
 	// Pauses holds the pauses between queries that trackers and stand-ins have asked for.
 	Pauses Pauses
+	// Ration limits the proofs that each network gets, in audits and in the roll call.
+	Ration *network.SubnetLimiter
 
 	prepayer  prepayer
 	host      *network.Host
@@ -151,7 +153,8 @@ func New(cfg Config) *Client {
 	}
 	isSeed := func(id wire.PeerID) bool { return slices.Contains(cfg.Metadata.Catalog().Seeds, id) }
 	c := &Client{
-		host: cfg.Host, metadata: cfg.Metadata, holdings: cfg.Holdings, log: cfg.Log,
+		Ration: audit.NewRation(),
+		host:   cfg.Host, metadata: cfg.Metadata, holdings: cfg.Holdings, log: cfg.Log,
 		imported:   cfg.Imported,
 		prepayer:   prepayer{charge: cfg.ChargeDownload},
 		role:       cfg.Host.Self().Role,
@@ -186,12 +189,7 @@ func (c *Client) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer c.holdings.Watch(c.noteEvent)()
-	// A node that is stopping may close its store while its host still answers audits.
-	unready := func() bool { return c.checking() || ctx.Err() != nil }
-	audit.Serve(c.host, c.metadata, c.holdings, audit.Node{
-		Keeper: c.keeper, Stays: c.stays, Checking: unready, Deleting: c.isDeleting, Dropped: c.droppedLately, Find: c.findSlice,
-		Custody: c.custody, Served: c.served, Upload: c.upload,
-	})
+	serveProofs(ctx, c)
 	running.Go(func() {
 		c.book.keepSaved(ctx, func(err error) {
 			c.log.Warn("cannot save the list of known peers, so the next start will need a tracker to find any", "error", err)

@@ -2,6 +2,7 @@ package rollcall
 
 import (
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -46,27 +47,47 @@ func (h holdings) messages() (messages []wire.Message) {
 	return append(messages, new(wire.Have))
 }
 
-// readHoldings reads what holdings.messages has made, and keeps the slices that this node knows.
-func readHoldings(r *wire.Reader, meta *metadata.Store) (holdings, error) {
-	h := make(holdings)
+// readHoldings reads what holdings.messages has made, and keeps the slices that lengthOf says their models have. Until the list ends it holds
+// one bit for each of those, however often they are listed.
+func readHoldings(r *wire.Reader, lengthOf func(manifest.ModelID) int) (holdings, error) {
+	sets := make(map[manifest.ModelID][]uint64)
 	for listed := 0; listed <= maxListedSlices; {
 		have, err := read[*wire.Have](r)
 		if err != nil {
 			return nil, err
 		}
 		if len(have.Whole) == 0 {
-			for model, indexes := range h {
-				slices.Sort(indexes)
-				h[model] = slices.Clone(slices.Compact(indexes))
-			}
-			return h, nil
+			return holdingsOf(sets), nil
 		}
 		listed += len(have.Whole)
-		if m, known := meta.Model(have.Model); known {
-			h[m.ID()] = append(h[m.ID()], slices.DeleteFunc(have.Whole, func(i uint32) bool { return int64(i) >= int64(m.Len()) })...)
+		count := lengthOf(have.Model)
+		if count > 0 && sets[have.Model] == nil {
+			sets[have.Model] = make([]uint64, (count+63)/64)
+		}
+		set := sets[have.Model]
+		for _, i := range have.Whole {
+			if int64(i) < int64(count) {
+				set[i/64] |= 1 << (i % 64)
+			}
 		}
 	}
 	return nil, fmt.Errorf("%w: a donor lists more than %d slices", wire.ErrMalformed, maxListedSlices)
+}
+
+func holdingsOf(sets map[manifest.ModelID][]uint64) holdings {
+	h := make(holdings)
+	for model, set := range sets {
+		var indexes []uint32
+		for w, word := range set {
+			for ; word != 0; word &= word - 1 {
+				indexes = append(indexes, uint32(64*w+bits.TrailingZeros64(word)))
+			}
+		}
+		if len(indexes) > 0 {
+			h[model] = slices.Clone(indexes)
+		}
+	}
+	return h
 }
 
 // samples chooses the slices that a donor must prove, given what it had claimed before. New claims come first.

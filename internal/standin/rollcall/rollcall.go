@@ -68,6 +68,8 @@ type Config struct {
 	Trackers Trackers
 	// Upload is the owner's cap on the rate of upload. It may be nil.
 	Upload *rate.Limiter
+	// Ration limits the proofs that each network gets, in visits and in audits together.
+	Ration *network.SubnetLimiter
 	// InInvites means that the owner lets this donor's address go into other members' invites.
 	InInvites bool
 	// Round scales all the times of a roll call. Zero selects DefaultRound. The donors of a swarm should have the same.
@@ -83,6 +85,8 @@ type RollCall struct {
 	upload *network.Cap
 	// visits limits the visits that each subnet may pay.
 	visits *network.SubnetLimiter
+	// extraProofs is what each subnet gets beyond Config.Ration while the donor keeps a roll call.
+	extraProofs *network.SubnetLimiter
 	// askings limits how often the donor asks one that has a tracker for its catalogue.
 	askings *rate.Limiter
 	own     ownHoldings
@@ -99,7 +103,8 @@ func New(cfg Config) *RollCall {
 	perS := rate.Limit(4 * donorsPerRound / cfg.Round.Seconds())
 	return &RollCall{
 		cfg: cfg, id: cfg.Host.Self().ID, upload: network.NewCap(cfg.Upload), visits: network.NewSubnetLimiter(perS, 4*donorsPerRound),
-		askings: rate.NewLimiter(rate.Every(askRounds*cfg.Round), 1),
+		extraProofs: network.NewSubnetLimiter(perS/2, maxSamples*donorsPerRound),
+		askings:     rate.NewLimiter(rate.Every(askRounds*cfg.Round), 1),
 	}
 }
 

@@ -35,9 +35,9 @@ const (
 	goneAfter   = 2
 	forgetAfter = 10
 
-	// maxRosterSlices bounds a roster's memory, at four bytes a slice. Each member counts as memberSlices more.
-	maxRosterSlices = 1 << 23
-	memberSlices    = 1 << 10
+	// maxRosterBytes bounds a roster's memory. Each member takes memberBytes, beside its account's lists.
+	maxRosterBytes = 32 << 20
+	memberBytes    = 4 << 10
 )
 
 // A contact says where a donor may be dialled.
@@ -312,14 +312,14 @@ func (r *roster) trim(now time.Time) {
 		sizes := make(map[netip.Prefix]int)
 		total := 0
 		for _, m := range r.members {
-			size := memberSlices
+			size := memberBytes
 			if m.account != nil {
-				size += m.account.held.count()
+				size += m.account.bytes()
 			}
 			sizes[m.network] += size
 			total += size
 		}
-		if total <= maxRosterSlices {
+		if total <= maxRosterBytes {
 			return
 		}
 		largest := slices.MaxFunc(slices.Collect(maps.Keys(sizes)), func(a, b netip.Prefix) int { return cmp.Compare(sizes[a], sizes[b]) })

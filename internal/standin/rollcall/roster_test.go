@@ -51,7 +51,7 @@ func TestOneNetworkCannotFillARoster(t *testing.T) {
 	honest := wire.PeerID{1}
 	r.noteVisitor(honest, accountFrom(1, 1000), nil, now)
 	for i := range byte(40) {
-		r.noteVisitor(wire.PeerID{2, i}, accountFrom(2, maxRosterSlices/10), nil, now)
+		r.noteVisitor(wire.PeerID{2, i}, accountFrom(2, maxRosterBytes/4/10), nil, now)
 	}
 	if donors := len(r.view(now).donors); donors > 10 || r.proved(honest) == nil {
 		t.Errorf("%d donors count, and the honest one has %d slices", donors, r.proved(honest).count())

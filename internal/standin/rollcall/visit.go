@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/standin"
@@ -29,6 +31,21 @@ type account struct {
 	// from is where the donor's packets came from.
 	from   netip.AddrPort
 	invite network.Ticket
+}
+
+// forgetUnknown takes out of the account the models that have no slices by lengthOf, and frees their memory.
+func (a *account) forgetUnknown(lengthOf func(manifest.ModelID) int) {
+	unwanted := slices.DeleteFunc(a.Unwanted, func(id manifest.ModelID) bool { return lengthOf(id) == 0 })
+	slices.Sort(unwanted)
+	a.Unwanted = append([]manifest.ModelID(nil), slices.Compact(unwanted)...)
+	share := slices.DeleteFunc(a.Share, func(s wire.Assignment) bool { return lengthOf(s.Ref.Model) == 0 })
+	a.Share = append([]wire.Assignment(nil), share...)
+}
+
+// bytes returns about how much memory the account's lists take.
+func (a *account) bytes() int {
+	const indexBytes, modelBytes, assignmentBytes, mapEntryBytes = 4, 8, 24, 64
+	return indexBytes*a.held.count() + mapEntryBytes*len(a.held) + modelBytes*len(a.Unwanted) + assignmentBytes*len(a.Share)
 }
 
 // visit dials a donor, and records the outcome.
@@ -134,8 +151,17 @@ func (d *dialogue) listen() error {
 		return err
 	}
 	d.heard = &account{RollCall: *m, from: remoteAddr(d.conn), invite: d.conn.Ticket()}
-	d.heard.held, err = readHoldings(d.reader, d.cfg.Metadata)
+	d.heard.forgetUnknown(d.lengthOf)
+	d.heard.held, err = readHoldings(d.reader, d.lengthOf)
 	return err
+}
+
+// lengthOf returns how many slices a listed model has. It knows none while the donor keeps no roll call, and so has no use for lists.
+func (d *dialogue) lengthOf(id manifest.ModelID) int {
+	if m, known := d.cfg.Metadata.Model(id); known && d.roster != nil {
+		return m.Len()
+	}
+	return 0
 }
 
 func (d *dialogue) examine() error {
@@ -160,7 +186,25 @@ func (d *dialogue) prove() error {
 	case len(challenge.Spots) == 0:
 		return nil
 	}
+	for range challenge.Spots {
+		if err := d.awaitRation(); err != nil {
+			return err
+		}
+	}
 	return wire.Write(d, audit.AnswerInline(d.cfg.Metadata, d.cfg.Holdings, challenge)...)
+}
+
+// awaitRation waits until the other donor's network may have one more proof. A refusal would make the other take this donor for a liar.
+func (d *dialogue) awaitRation() error {
+	allows := func(subnet netip.Prefix) bool {
+		return d.cfg.Ration.Allow(subnet) || (d.roster != nil && d.extraProofs.Allow(subnet))
+	}
+	for !allows(d.conn.Subnet()) {
+		if !ctxtime.Sleep(d.ctx, d.cfg.Round/ticksPerRound) {
+			return d.ctx.Err()
+		}
+	}
+	return nil
 }
 
 // linger waits for the visitor to hang up, since closing first could cut the proofs short.

@@ -2,7 +2,7 @@ package retain
 
 import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 
-// No donated slice is deleted without a fresh proof from an anchor, unless the owner or the operator has waived that. Age waives
+// No donated slice is deleted without a fresh proof from an anchor, unless the owner or the operator has said otherwise. Age waives
 // nothing. An anchor is a holder that the operator answers for: a seed, a donor that the operator trusts, or the model's web origin. Any
 // other donor may be a stranger who proves a slice and then throws it away, and no check can tell (journal/whom-to-trust.md).
 
@@ -20,8 +20,10 @@ const (
 	Evict
 	// Scrap is for a file in quarantine.
 	Scrap
-	// Force is for an owner who has said to meet the cap, even with the swarm's last copies.
+	// Force is for an owner who has said to meet the cap on the proofs of donors that the operator does not trust, too.
 	Force
+	// Sacrifice is for an owner who has said to meet the cap, even with the swarm's last copies.
+	Sacrifice
 )
 
 // A Reason says why a slice is kept, or on what it may go.
@@ -43,8 +45,10 @@ const (
 	OnAnchor
 	// OnQuorum means that wire.Floor donors must prove it, and an anchor too unless one of them is that.
 	OnQuorum
+	// OnAnyDonor means that an anchor must prove it, or any other donor from a file of its own.
+	OnAnyDonor
 
-	// OwnerForced means that the owner has given --force or --delete-replaced. This reason and the later ones need no witness.
+	// OwnerForced means that the owner has given --delete-last-copies or --delete-replaced. This reason and the later ones need no witness.
 	OwnerForced
 	// OperatorDiscarded means that the operator has given up the retired versions.
 	OperatorDiscarded
@@ -65,7 +69,7 @@ func (s Step) Hash() manifest.Hash { return s.slice.Hash }
 func (s Step) Reason() Reason { return s.reason }
 
 // NeedsProof reports whether the slice may go once witnesses have proved it.
-func (s Step) NeedsProof() bool { return s.reason == OnAnchor || s.reason == OnQuorum }
+func (s Step) NeedsProof() bool { return s.reason >= OnAnchor && !s.Waived() }
 
 // Waived reports whether the slice may go even if it is the last copy.
 func (s Step) Waived() bool { return s.reason >= OwnerForced }
@@ -77,11 +81,11 @@ func (d *Donor) Judge(s Slice, purpose Purpose) Step {
 
 func (d *Donor) reason(s Slice, purpose Purpose) Reason {
 	// A donor that leaves several swarms has each of them release a shared slice in turn, and deletes it in the last (Step.HandsOn).
-	releasesShared := d.Leaving && s.Ours() && purpose != MakeWay && purpose != Evict
+	releasesShared := d.Leaving && s.Ours() && purpose != MakeWay && purpose != Evict && purpose != Force
 	switch {
 	case s.Imported:
 		return KeepImported
-	case purpose == Force:
+	case purpose == Sacrifice:
 		return OwnerForced
 	case s.HandedOn, s.OfOtherSwarm && !releasesShared:
 		return KeepForOtherSwarm
@@ -95,8 +99,17 @@ func (d *Donor) reason(s Slice, purpose Purpose) Reason {
 		return d.eviction(s)
 	case purpose == Scrap:
 		return d.scrapping(s)
+	case purpose == Force:
+		return d.forcing(s)
 	}
 	return KeepUnknown
+}
+
+func (d *Donor) forcing(s Slice) Reason {
+	if !s.Listed && d.Discards() {
+		return OperatorDiscarded
+	}
+	return OnAnyDonor
 }
 
 // scrapping keeps a file that merely cannot be read, unless its room is needed, since its drive may only be resetting.

@@ -43,7 +43,7 @@ func drawCatalog(r *rand.Rand) catalog.Catalog {
 
 func drawTrial(r *rand.Rand) trial {
 	oneIn := func(n int) bool { return r.IntN(n) == 0 }
-	c := trial{purpose: Purpose(r.IntN(int(Force) + 1)), wait: time.Duration(r.IntN(20)) * time.Second}
+	c := trial{purpose: Purpose(r.IntN(int(Sacrifice) + 1)), wait: time.Duration(r.IntN(20)) * time.Second}
 	c.Donor = Donor{
 		Catalog: drawCatalog(r), Self: wire.PeerID{byte(r.IntN(10))}, Ticket: catalog.Key{byte(r.IntN(8))},
 		HasManifests: !oneIn(4), GaveUpOnManifests: oneIn(2), Current: !oneIn(4), WasCertain: !oneIn(3), Corroborated: !oneIn(5),
@@ -98,6 +98,12 @@ func (c trial) anchored() bool {
 	})
 }
 
+func (c trial) onAnotherDonor() bool {
+	return slices.ContainsFunc(c.proofs, func(p Proof) bool {
+		return p.Hash == c.Hash && noon.Add(c.wait).Sub(p.At) < 30*time.Second && p.Witness != c.Self && !p.Imported
+	})
+}
+
 func (c trial) givenUp() bool {
 	surelyUnlisted := !c.Listed && c.Current && c.HasManifests && c.Catalog.Version > 0
 	byOwner := c.Leaving && c.DeleteReplaced && c.Replaced && !c.Withdrawn
@@ -132,7 +138,7 @@ func TestNoPermitBreaksAPromise(t *testing.T) {
 			t.Fatalf("a user's file, or another slice, may be deleted: %+v", c)
 		}
 		for promise, kept := range map[string]bool{
-			"a last copy goes only if it has been given up":    c.anchored() || c.givenUp(),
+			"a last copy goes only if it has been given up":    c.anchored() || c.givenUp() || (c.purpose == Force && c.onAnotherDonor()),
 			"the catalogue is the one that was judged under":   c.stamp == c.Catalog.Stamp(),
 			"another swarm's slice stays until that has it":    !c.NeededElsewhere && !c.HandedOn && (!c.OfOtherSwarm || (c.Leaving && c.Ours())),
 			"an eviction leaves three copies":                  c.purpose != Evict || (c.Staged && c.Full) || c.hasQuorum(),
@@ -140,11 +146,11 @@ func TestNoPermitBreaksAPromise(t *testing.T) {
 			"a mirror is not evicted":                          c.purpose != Evict || !c.Mirrored,
 			"what may be listed does not make way":             c.purpose != MakeWay || (!c.Listed && !c.SuccessorUnknown && c.Corroborated),
 			"a sound file is not deleted for a damaged one's":  !p.Covers(Copy) || (!c.Damaged && c.purpose != Scrap),
-			"an orphan is known to be in no listed model":      c.Ours() || (c.HasManifests && (c.WasCertain || c.Current)),
+			"an orphan is known to be in no listed model":      c.Ours() || c.purpose == Force || (c.HasManifests && (c.WasCertain || c.Current)),
 			"a file that may be intact goes only for its room": c.purpose != Scrap || c.ReadsWrong || c.OverLimit || c.Leaving,
 			"a deletion has a purpose":                         c.purpose != 0,
 		} {
-			if !kept && c.purpose != Force {
+			if !kept && c.purpose != Sacrifice {
 				t.Fatalf("not so: %s: %+v", promise, c)
 			}
 		}

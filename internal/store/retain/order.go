@@ -156,11 +156,11 @@ func (p Place) ScarcerThan(earlier Place) bool { return p.compareRoughly(earlier
 // Safe reports whether the slice is discarded, or keeps a source even if other donors delete what they can at the same moment.
 func (p Place) Safe() bool { return p.risk <= keepsASource }
 
+// LosesNothing reports whether the slice is discarded, or would still be served from an imported file.
+func (p Place) LosesNothing() bool { return p.risk <= losesDiscarded }
+
 // spare reports whether the slice is safe, or somebody is said to keep it.
 func (p Place) spare() bool { return p.risk <= restsOnReport }
 
 // Outranked reports whether a donor of higher rank has the slice.
 func (p Place) Outranked() bool { return p.higher > 0 }
-
-// MayBeLast reports whether the slice is still wanted, and no holder that counts has said that it keeps it.
-func (p Place) MayBeLast() bool { return p.risk >= restsOnReport }

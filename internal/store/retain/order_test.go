@@ -91,7 +91,7 @@ func TestDonorsThatShrinkAtOneMomentTakeDifferentSlices(t *testing.T) {
 }
 
 func TestASliceThatOthersAreOnlyReportedToHaveMayBeTheLast(t *testing.T) {
-	if !new(Donor).Place(Slice{}, Sources{Reported: true}).MayBeLast() {
+	if new(Donor).Place(Slice{}, Sources{Reported: true}).Safe() {
 		t.Error("a tracker's word alone spares the owner the warning")
 	}
 }

@@ -62,6 +62,9 @@ func (s Step) provedBy(proofs []Proof) bool {
 		return s.Waived()
 	}
 	proofs = slices.DeleteFunc(slices.Clone(proofs), func(p Proof) bool { return p.Hash != s.slice.Hash })
+	if s.reason == OnAnyDonor {
+		return slices.ContainsFunc(proofs, func(p Proof) bool { return p.FromWeb || (p.Witness != s.donor.Self && !p.Imported) })
+	}
 	var quorum []Proof
 	for _, p := range proofs {
 		if s.Adds(quorum, p) {
@@ -85,7 +88,7 @@ func (s Step) Permit(moment Moment, proofs ...Proof) Permit {
 	if s.slice.Damaged { // A sound copy may take the file's place meanwhile.
 		scope = DamagedFile
 	}
-	if s.purpose == Force && s.Waived() {
+	if s.purpose == Sacrifice && s.Waived() {
 		return outright(s.slice.Hash, scope)
 	}
 	if s.slice.NeededElsewhere || !s.provedBy(proofs) {

@@ -9,5 +9,5 @@ import (
 
 // Lose deletes a store's copy of a slice, whatever keeps it.
 func Lose(s *store.Store, h manifest.Hash) {
-	_, _ = s.Delete(new(retain.Donor).Judge(retain.Slice{Hash: h}, retain.Force).Permit(nil)) // The test sees if the slice stays.
+	_, _ = s.Delete(new(retain.Donor).Judge(retain.Slice{Hash: h}, retain.Sacrifice).Permit(nil)) // The test sees if the slice stays.
 }

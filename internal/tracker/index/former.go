@@ -62,7 +62,7 @@ func (x *Index) formerDonors(asker *Peer, ref manifest.Ref, whole bool) (sources
 	return sources
 }
 
-// possibleKeepers returns the counted donors that may have a slice of a model that is not in the index. A holder may have been away
+// possibleKeepers returns the counted or doubtful donors that may have a slice of a model that is not in the index. A holder may have been away
 // when the model left, and a restart forgets them all. So it fills the list with guesses, since a donor that lacks the slice just
 // refuses to prove it. A guess is said to have all of the slice only if no better holder is known. The seeds come last, since
 // each proves a retired version for as long as it has the file.
@@ -72,8 +72,8 @@ func (x *Index) possibleKeepers(asker *Peer, ref manifest.Ref) []wire.Source {
 	start := x.rng.IntN(max(len(x.donors), 1))
 	for i := 0; i < len(x.donors) && len(keepers) < wire.MaxSources; i++ {
 		p := x.donors[(start+i)%len(x.donors)]
-		if p != asker && p.Counted() && !slices.ContainsFunc(keepers, func(s wire.Source) bool { return s.ID == p.ID }) {
-			keepers = append(keepers, p.source(noneKnown))
+		if p != asker && (p.Counted() || p.doubtful()) && !names(keepers, p) {
+			keepers = append(keepers, p.source(noneKnown && p.Counted()))
 		}
 	}
 	return x.withSeeds(keepers, asker, true)

@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -15,7 +16,8 @@ func TestASuspectIsNamedOnlyForASliceThatNobodyElseHas(t *testing.T) {
 	if shared, sole := w.lookup(asker, 1), w.lookup(asker, 2); names(shared, suspect) || !names(sole, suspect) {
 		t.Errorf("the sources of a shared slice are %v, and of its own %v", shared, sole)
 	}
-	if ref := w.model.Ref(2); w.Copies(w.Slice(ref)) > 0 || len(w.Keepers(asker, ref, w.now)) > 0 {
+	isWhole := func(s wire.Source) bool { return s.Whole }
+	if ref := w.model.Ref(2); w.Copies(w.Slice(ref)) > 0 || slices.ContainsFunc(w.Keepers(asker, ref, w.now), isWhole) {
 		t.Error("its copy counts")
 	}
 }

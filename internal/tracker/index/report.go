@@ -16,7 +16,7 @@ func (x *Index) Report(p *Peer, r *wire.Report, now time.Time) {
 	}
 	x.setUplink(p, r.UpBytesPerS)
 	p.Vitals = r.Vitals
-	p.Unwanted = x.ModelsAmong(r.Unwanted)
+	p.Unwanted = ModelsAmong(x, r.Unwanted)
 	p.quiet = false
 	p.reported = now
 	x.recount(p)
@@ -28,7 +28,7 @@ func (x *Index) Report(p *Peer, r *wire.Report, now time.Time) {
 }
 
 // ModelsAmong returns, in ascending order, those of a peer's list of models that the index has. The list may be long and made up.
-func (x *Index) ModelsAmong(listed []manifest.ModelID) (known []manifest.ModelID) {
+func ModelsAmong(x *Index, listed []manifest.ModelID) (known []manifest.ModelID) {
 	if len(listed) == 0 {
 		return nil
 	}

@@ -69,7 +69,7 @@ func (x *Index) suspectSources(asker *Peer, s *Slice) (sources []wire.Source) {
 }
 
 // Keepers is like Sources, but names only donors and seeds, since no other peer's copy can justify deleting one.
-// In a swarm that enrols its donors, it names only the counted ones.
+// In a swarm that enrols its donors, it says only of the counted ones that they have all of the slice.
 func (x *Index) Keepers(asker *Peer, ref manifest.Ref, _ time.Time) []wire.Source {
 	s := x.Slice(ref)
 	if s == nil {
@@ -79,7 +79,7 @@ func (x *Index) Keepers(asker *Peer, ref manifest.Ref, _ time.Time) []wire.Sourc
 	if !x.Enrols() {
 		d := x.newDraw(asker, x.spareUplink)
 		d.enterSample(peerList{peers: s.donors}, sampledHolders)
-		return append(d.winners(wire.MaxSources-len(keepers), len(keepers)), keepers...)
+		return withDoubtful(append(d.winners(wire.MaxSources-len(keepers), len(keepers)), keepers...), asker, s)
 	}
 	// Importers come last, so that they cannot crowd the anchors out of the list.
 	for _, stores := range []bool{true, false} {
@@ -90,7 +90,28 @@ func (x *Index) Keepers(asker *Peer, ref manifest.Ref, _ time.Time) []wire.Sourc
 			}
 		}
 	}
+	return withDoubtful(keepers, asker, s)
+}
+
+// withDoubtful fills a short list of keepers with the donors that claim s, but are suspects or leaving. Their copies do not count, but
+// may be the only other ones. They are not said to have all of s.
+func withDoubtful(keepers []wire.Source, asker *Peer, s *Slice) []wire.Source {
+	for _, p := range s.donors {
+		if len(keepers) >= wire.MaxSources {
+			break
+		}
+		if p != asker && p.doubtful() && !names(keepers, p) {
+			keepers = append(keepers, p.source(false))
+		}
+	}
 	return keepers
+}
+
+// doubtful reports whether p is in touch, but is a suspect or leaving.
+func (p *Peer) doubtful() bool { return !p.quiet && (p.suspect || p.Standing == wire.Leaving) }
+
+func names(sources []wire.Source, p *Peer) bool {
+	return slices.ContainsFunc(sources, func(s wire.Source) bool { return s.ID == p.ID })
 }
 
 func (x *Index) seedSources(asker *Peer, s *Slice) (seeds []wire.Source) {

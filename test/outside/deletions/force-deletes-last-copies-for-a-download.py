@@ -26,7 +26,7 @@ def scenario():
     else:
         need(lambda: glob.glob(f"{donor.dir}/donor/slices/*.part"), 30, "the fetching to begin")
     time.sleep(5)
-    donor.do("config", "disk", str(size(last_copies) + 1_000_000), "--force")
+    donor.do("config", "disk", str(size(last_copies) + 1_000_000), "--delete-last-copies")
     lost, parts = last_copies - donor.slices(), glob.glob(f"{donor.dir}/donor/slices/*.part")
     return lost, f"the donor deleted {len(lost)} of the swarm's {len(last_copies)} last copies, and kept {len(parts)} unfinished downloads from the seed"
 

@@ -24,7 +24,7 @@ def scenario():
         swarm.tracker.stop()
     time.sleep(3)
 
-    donor.do("config", "disk", str(size(current) * 11 // 10), "--force")
+    donor.do("config", "disk", str(size(current) * 11 // 10), "--delete-last-copies")
     lost = current - donor.slices()
     return lost, (f"the donor deleted {len(lost)} of the current version's {len(current)} last copies, and kept {len(old & donor.slices())} of the "
                   f"{len(old)} discarded slices")

@@ -27,7 +27,7 @@ def scenario():
         swarm.tracker.stop()
     time.sleep(3)
 
-    donor.do("config", "disk", str(size(listed) // 2), "--force")
+    donor.do("config", "disk", str(size(listed) // 2), "--delete-last-copies")
     lost = last_copy not in donor.slices()
     return lost, f"the donor {'deleted' if lost else 'kept'} the one last copy, and kept {len(listed & donor.slices())} slices that the seed has"
 

@@ -26,7 +26,7 @@ def scenario():
     time.sleep(15)
 
     cap = size(last_copies) + size(spare) // 4
-    donor.do("config", "disk", str(cap), "--force")
+    donor.do("config", "disk", str(cap), "--delete-last-copies")
     need(lambda: size(donor.slices()) <= cap, 90, "the donor to get under its cap")
     lost = last_copies - donor.slices()
     swarm.seed.stop()

@@ -65,7 +65,7 @@ def scenario() -> tuple[bool, str]:
     need(lambda: donor.megabytes() is None or counts(), 600, "the donor's copies to count")
     say(f"{held} slices count after {time.time() - began:.0f} s")
     if "--shrink" in sys.argv:
-        donor.do("config", "disk", str(100 * held), *["--force"] * ("--force" in sys.argv), check=False, timeout=600)
+        donor.do("config", "disk", str(100 * held), *["--delete-last-copies"] * ("--force" in sys.argv), check=False, timeout=600)
         need(lambda: donor.megabytes() is None or len(donor.slices()) < held / 9, 2400, "the donor to shrink")
     if donor.megabytes() is None:
         return True, f"the donor ended: {donor.log()[-300:]}"

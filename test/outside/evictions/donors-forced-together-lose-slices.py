@@ -19,7 +19,7 @@ def scenario():
 
     commands = []
     for d in donors:
-        commands.append(d.spawn("config", "disk", str(total // 3), "--force"))
+        commands.append(d.spawn("config", "disk", str(total // 3), "--delete-last-copies"))
         if CONTROL:
             commands[-1].wait(150)
     if any([c.wait(150) for c in commands]):

@@ -33,7 +33,7 @@ def scenario():
     if not CONTROL:
         swarm.tracker.signal(signal.SIGSTOP)
 
-    done = forced.do("config", "disk", str(size(rare) + size(common) // 2), "--force")
+    done = forced.do("config", "disk", str(size(rare) + size(common) // 2), "--delete-last-copies")
     lost = rare.difference(*(d.slices() for d in [forced, *others]))
     return lost, f"{len(lost)} of {len(rare)} slices are on no disk, and the donor kept {len(common & forced.slices())} that two others have; it said {done.stderr!r}"
 

@@ -28,7 +28,7 @@ def scenario():
     rotten = set() if CONTROL else set(sorted(old)[::5])
     for name in rotten:
         rot(f"{other.dir}/donor/slices/{name}")
-    done = forced.do("config", "disk", str(size(old) // 2), "--force")
+    done = forced.do("config", "disk", str(size(old) // 2), "--delete-last-copies")
     lost = old - forced.slices() - (other.slices() - rotten)
     return lost, f"{len(lost)} of {len(old)} slices have no sound copy, {len(rotten)} had rotted, and the command said {done.stdout + done.stderr!r}"
 

@@ -22,7 +22,7 @@ def force(caps, apart=0):
     began, commands = time.time(), []
     for d, cap in caps:
         time.sleep(apart * bool(commands))
-        commands.append(d.spawn("config", "disk", str(int(cap)), "--force"))
+        commands.append(d.spawn("config", "disk", str(int(cap)), "--delete-last-copies"))
     if any([c.wait(400) for c in commands]):
         raise SetUp("a forced command failed")
     return time.time() - began

@@ -24,7 +24,7 @@ def scenario():
     if not CONTROL:
         donor.do("config", "max-download", "2Mbit")
     began = time.time()
-    donor.do("config", "disk", str(size(last_copies) + size(spare) // 4), "--force")
+    donor.do("config", "disk", str(size(last_copies) + size(spare) // 4), "--delete-last-copies")
     lost = last_copies - donor.slices()
     return lost, (f"in {time.time() - began:.0f} s the donor deleted {len(lost)} of {len(last_copies)} last copies, and kept "
                   f"{len(spare & donor.slices())} slices that the web server has")

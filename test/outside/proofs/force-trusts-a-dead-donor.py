@@ -27,7 +27,7 @@ def scenario():
     time.sleep(5)
     if not CONTROL:
         other.kill()
-    donor.do("config", "disk", str(size(last_copies) + size(spare) // 4), "--force")
+    donor.do("config", "disk", str(size(last_copies) + size(spare) // 4), "--delete-last-copies")
     lost = last_copies - held([donor] + [other] * CONTROL)
     pull = swarm.member("newcomer").do("pull", "gone", "--all", "--patience", "8s", check=False)
     return lost, (f"the donor deleted {len(lost)} last copies, and kept {len(spare & donor.slices())} slices that the seed has; "

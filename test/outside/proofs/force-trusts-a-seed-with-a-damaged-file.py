@@ -2,7 +2,7 @@
 """A donor has two listed models. Ten slices of one are damaged in the seed's file, so the donor's copies are the last. Its owner forces `disk`
 down to a quarter, which still holds over fifty slices.
 
-Control: the owner gives no `--force`."""
+Control: the owner does not force it."""
 import time
 from lib import CONTROL, Swarm, generate, main, need
 from kits.proofs import damage, donors_of, size
@@ -19,7 +19,7 @@ def scenario():
     damage(path, donor, last_copies)
     time.sleep(10)
     cap = size(donor.slices()) // 4
-    donor.do("config", "disk", str(cap), *["--force"] * (not CONTROL))
+    donor.do("config", "disk", str(cap), *["--delete-last-copies"] * (not CONTROL))
     need(lambda: size(donor.slices()) <= cap, 90, "the donor to get under its cap")
     lost = last_copies - donor.slices()
     pull = swarm.member("newcomer").do("pull", "m", "--all", "--patience", "8s", check=False)

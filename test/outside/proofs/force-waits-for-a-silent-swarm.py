@@ -19,7 +19,7 @@ def scenario():
         for node in swarm.seed, swarm.tracker, other:
             node.signal(signal.SIGSTOP)
     cap, began = size(donor.slices()) // 2, time.time()
-    forced = donor.do("config", "disk", str(cap), "--force", check=False)
+    forced = donor.do("config", "disk", str(cap), "--delete-last-copies", check=False)
     took, stored = time.time() - began, size(donor.slices())
     return took > 20 or stored > cap, f"it exits {forced.returncode} after {took:.0f} s, with {stored} bytes under a cap of {cap}: {last(forced.stderr)}"
 

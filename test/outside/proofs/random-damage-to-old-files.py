@@ -54,7 +54,7 @@ def scenario():
     donor = donors[0]
     only = held(donor) - in_files()
     time.sleep(rng.choice([0, 0, 12]))
-    steps = [rng.choice([("leave",), ("config", "disk", "100kB"), ("config", "disk", "9MB")]), ("config", "disk", str(sum(size[h] for h in only) + 600_000), "--force")]
+    steps = [rng.choice([("leave",), ("config", "disk", "100kB"), ("config", "disk", "9MB")]), ("config", "disk", str(sum(size[h] for h in only) + 600_000), "--delete-last-copies")]
     for args in steps[rng.randrange(2):]:
         donor.process.poll() is None or donor.donate("50MB")
         done = donor.do(*args, check=False)

@@ -20,7 +20,7 @@ def scenario():
     rare = forced.slices() - common
     swarm.seed.kill()
 
-    command = forced.spawn("config", "disk", str(size(rare) + size(common) // 4), "--force")
+    command = forced.spawn("config", "disk", str(size(rare) + size(common) // 4), "--delete-last-copies")
     time.sleep(5)
     if not CONTROL:
         other.stop()

@@ -20,7 +20,7 @@ def scenario():
     commands = []
     for d in donors:
         time.sleep(6 * (d is donors[3]))
-        commands.append(d.spawn("config", "disk", str(size(names) // 3), "--force"))
+        commands.append(d.spawn("config", "disk", str(size(names) // 3), "--delete-last-copies"))
     if any([c.wait(200) for c in commands]):
         raise SetUp("a forced command failed")
     after = histogram(donors, names)
