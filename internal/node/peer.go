@@ -65,12 +65,13 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 	p.trackerClient = trackerclient.New(trackerclient.Config{
 		Answered: p.localTracker.answeredAt,
 		Host:     p.host, Metadata: p.metadata, Holdings: holdings, Private: p.cfg.Private, Patience: p.cfg.Patience, Log: p.log,
-		Imported:    imported,
-		Build:       p.cfg.Build,
-		HeardBuild:  p.newer.hear,
-		PeersPath:   filepath.Join(p.swarmDir, swarmdir.Peers),
-		VoucherFile: filepath.Join(p.swarmDir, swarmdir.Voucher),
-		Served:      p.served, Upload: p.up,
+		Imported:       imported,
+		ChargeDownload: p.down.Prepay,
+		Build:          p.cfg.Build,
+		HeardBuild:     p.newer.hear,
+		PeersPath:      filepath.Join(p.swarmDir, swarmdir.Peers),
+		VoucherFile:    filepath.Join(p.swarmDir, swarmdir.Voucher),
+		Served:         p.served, Upload: p.up,
 	})
 	p.rememberMembers(p.cfg.Invite)
 	standIns := standin.Config{
