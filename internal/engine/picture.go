@@ -3,6 +3,7 @@ package engine
 import (
 	"crypto/sha256"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -22,6 +23,11 @@ type Picture struct {
 func (p Picture) Mark() string {
 	return fmt.Sprintf("(picture %.16x %t)", sha256.Sum256(p.File), p.Coarse)
 }
+
+var markForm = regexp.MustCompile(`\(picture [0-9a-f]{32} (?:true|false)\)`)
+
+// MarksIn returns the start and the end of each part of a text that has the form of a Mark.
+func MarksIn(text string) [][]int { return markForm.FindAllStringIndex(text, -1) }
 
 // String keeps the file out of messages and logs.
 func (p Picture) String() string { return p.Mark() }
@@ -43,12 +49,17 @@ const NoProjector = "it has no projector; a model that has one must be published
 func (r Request) WithoutPictures(why string) (Request, error) {
 	r.Messages = slices.Clone(r.Messages)
 	for i, m := range r.Messages {
+		if len(m.Pictures) == 0 {
+			continue
+		}
+		var changes []string
 		for _, p := range m.Pictures {
 			if p.Needed {
 				return r, Refuse("this model cannot be shown an image: %s", why)
 			}
-			r.Messages[i].Content = strings.ReplaceAll(r.Messages[i].Content, p.Mark(), Unseen("image"))
+			changes = append(changes, p.Mark(), Unseen("image"))
 		}
+		r.Messages[i].Content = strings.NewReplacer(changes...).Replace(m.Content)
 		r.Messages[i].Pictures = nil
 	}
 	return r, nil

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/reference"
@@ -29,7 +30,7 @@ type Models struct {
 
 type model struct {
 	inventory.Model
-	files gguf.Model
+	files reference.Files
 	cfg   llama.Config
 	// engine is nil unless the model is loaded. users counts the requests that are using it.
 	engine engine.Tokenizer
@@ -59,22 +60,29 @@ func Open(paths []string, cfg llama.Config) (*Models, error) {
 }
 
 func open(path string, cfg llama.Config) (*model, error) {
-	files, err := gguf.OpenModel(path)
+	opened, err := reference.OpenFiles(path, cfg.ProjectorFile)
 	if err != nil {
 		return nil, err
 	}
-	m := &model{files: files, cfg: cfg}
+	files := opened.Model
+	m := &model{files: opened, cfg: cfg}
 	name := strings.TrimSuffix(filepath.Base(files[0].Name()), gguf.PartName("", 0, len(files)))
 	m.Name = strings.TrimSuffix(strings.ToLower(name), ".gguf")
 	m.Engine = manifest.EngineFor(files)
 	m.Facts = llama.FactsOf(files)
-	m.Facts.Sees = cfg.ProjectorFile != ""
-	m.ContextTokens = cfg.ContextTokens
+	m.Facts.Sees = opened.Projector != nil
 	// Hashing the weights would take minutes, so the version stands for the files' sizes and times.
 	var stamps []byte
-	for _, info := range files.AsOpened() {
-		m.Bytes += info.Size()
+	for _, info := range opened.All().AsOpened() {
 		stamps = fmt.Appendln(stamps, info.Size(), info.ModTime().UnixNano())
+	}
+	for _, f := range files {
+		m.Bytes += f.Size
+	}
+	for _, t := range files.Tensors() {
+		if _, isExpert := gguf.ExpertLayer(t.Name); !isExpert && !t.IsLookupTable() {
+			m.DenseBytes += t.Bytes()
+		}
 	}
 	m.LocalBytes = m.Bytes
 	m.Manifest = manifest.Sum(stamps)
@@ -88,7 +96,7 @@ func (s *Models) List(context.Context) (list []inventory.Model, _ error) {
 	defer s.mu.Unlock()
 	for _, m := range s.all {
 		m.Loaded = m.engine != nil
-		list = append(list, m.Model)
+		list = append(list, volunteer.AsRunHere(m.Model, m.cfg))
 	}
 	return list, nil
 }
@@ -158,16 +166,29 @@ func (s *Models) find(ctx context.Context, name string) (*model, error) {
 	return s.all[slices.IndexFunc(s.all, func(m *model) bool { return m.Name == found.Name })], nil
 }
 
-// use calls f with a model's NAME@VERSION and its engine. It first unloads the idle models that have the same purpose, so a model
-// for chats and one for embeddings can stay loaded together.
+// use calls f with a model's NAME@VERSION and its engine.
 func (s *Models) use(ctx context.Context, name string, req engine.Request, f func(ref string, e engine.Tokenizer) error) error {
 	m, err := s.find(ctx, name)
 	if err != nil {
 		return err
 	}
-	if _, err := m.files.CheckUnchanged(); err != nil {
-		return fmt.Errorf("%w If not, start kestrel serve again", err)
+	e, err := s.load(m)
+	if err == nil {
+		defer s.release(m, cmp.Or(req.KeepAlive, m.cfg.KeepAlive))
 	}
+	// This comes after the engine has opened the files, so that it cannot have others than those that the version stands for.
+	if changed := m.files.CheckUnchanged(); changed != nil {
+		return fmt.Errorf("%w If not, start kestrel serve again", changed)
+	}
+	if err != nil {
+		return err
+	}
+	return f(m.Name+"@"+m.Version, e)
+}
+
+// load returns a model's engine, which the caller must release. It first unloads the idle models that have the same purpose, so a
+// model for chats and one for embeddings can stay loaded together.
+func (s *Models) load(m *model) (_ engine.Tokenizer, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if m.engine == nil {
@@ -176,18 +197,21 @@ func (s *Models) use(ctx context.Context, name string, req engine.Request, f fun
 				other.unloadIfIdle()
 			}
 		}
-		if m.engine, err = reference.Open(m.files[0].Name(), m.cfg); err != nil {
-			return err
+		cfg := m.cfg
+		cfg.Settings = cfg.SettingsFor(m.Name)
+		if m.engine, err = reference.Open(m.files.Model[0].Name(), cfg); err != nil {
+			return nil, err
 		}
 	}
 	m.users++
-	e := m.engine
-	s.mu.Unlock()
-	err = f(m.Name+"@"+m.Version, e)
+	return m.engine, nil
+}
+
+func (s *Models) release(m *model, keepAlive engine.Optional[time.Duration]) {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	m.users--
-	s.unloadAfter(m, cmp.Or(req.KeepAlive, m.cfg.KeepAlive))
-	return err
+	s.unloadAfter(m, keepAlive)
 }
 
 // unloadAfter replaces the time for which a model stays loaded if it is idle. The caller must hold s.mu.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/presets"
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/child"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
@@ -23,7 +24,7 @@ import (
 // Backend returns what the chat APIs need of this process. Listing the models uses a node that is already running,
 // if that knows them all. Any other request calls chatter, which a donor answers by starting its chatter.
 func (p *Process) Backend(running monitor.Nodes, chatter func() (*node.Chatter, error)) api.Backend {
-	return backend{running, chatter, p.cfg.Log, p.chattersModels, p.contextOf, p.cfg.Dir.PresetsFile()}
+	return backend{running, chatter, p.cfg.Log, p.chattersModels, p.llamaConfig, p.cfg.Dir.PresetsFile()}
 }
 
 type backend struct {
@@ -32,24 +33,30 @@ type backend struct {
 	log     *slog.Logger
 	// chattersModels reads the manifests of the models that the chatter has used, without starting it.
 	chattersModels func() []*manifest.Manifest
-	contextOf      func(inventory.Model) int
+	llamaConfig    func() llama.Config
 	presetsFile    string
 }
 
-// contextOf returns the context that a model has on this machine, or would get if it were loaded. It is zero if that is unknown.
-func (p *Process) contextOf(m inventory.Model) int {
-	if m.Engine != manifest.EngineLlama || m.Running.ContextTokens > 0 {
-		return m.Running.ContextTokens
+// AsRunHere returns a model with the context and the sight that it has on this machine, or would have if it were loaded. Its
+// context is zero if that is unknown.
+func AsRunHere(m inventory.Model, cfg llama.Config) inventory.Model {
+	m.Facts.Sees = m.Facts.Sees && cfg.CanShowPictures()
+	m.ContextTokens = m.Running.ContextTokens
+	if m.Engine != manifest.EngineLlama || m.ContextTokens > 0 {
+		return m
 	}
-	p.mu.Lock()
-	cfg := p.cfg.NodeConfig(wire.Chatter).Llama
-	p.mu.Unlock()
 	settings := cfg.SettingsFor(m.Name)
-	memoryBytes := chatter.MemoryBytes()
-	if memoryBytes == 0 {
-		return settings.ContextTokens
+	m.ContextTokens = settings.ContextTokens
+	if memoryBytes := chatter.MemoryBytes(); memoryBytes > 0 {
+		m.ContextTokens = child.ExpectedContext(m.Facts, m.DenseBytes, m.Bytes, memoryBytes, settings)
 	}
-	return child.ExpectedContext(m.Facts, m.DenseBytes, m.Bytes, memoryBytes, settings)
+	return m
+}
+
+func (p *Process) llamaConfig() llama.Config {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.cfg.NodeConfig(wire.Chatter).Llama
 }
 
 func (p *Process) chattersModels() []*manifest.Manifest {
@@ -69,8 +76,9 @@ type lister interface {
 func (b backend) List(ctx context.Context) ([]inventory.Model, error) {
 	models, err := b.list(ctx)
 	models = slices.DeleteFunc(models, inventory.Model.Unreleased)
+	cfg := b.llamaConfig()
 	for i, m := range models {
-		models[i].ContextTokens = b.contextOf(m)
+		models[i] = AsRunHere(m, cfg)
 	}
 	set, _ := presets.Load(b.presetsFile) // Each chat reports a file that cannot be read.
 	return append(models, listPresets(set, models)...), err

@@ -47,7 +47,7 @@ type Config struct {
 	KeepAlive engine.Optional[time.Duration]
 	// ContextFor, if it is set, is given a model's name. Unless it returns zero, that takes the place of Settings.ContextTokens.
 	ContextFor func(model string) int
-	// ProjectorFile, unless it is empty, is the path of the projector for a model that is run from a whole file.
+	// ProjectorFile, unless it is empty, is the path of the projector for a model that package reference runs.
 	ProjectorFile string
 	// ChildArgs are the command-line arguments that make this same program call child.Run. This
 	// package does not import package child itself, because a program that links it needs the
@@ -72,6 +72,8 @@ type Engine struct {
 	feeder feeder
 	// projector is nil if the model cannot see.
 	projector Projector
+	// confirmLoad is the argument of ConfirmLoads, or is nil.
+	confirmLoad func() error
 	// unloadOne is the argument of ShareGPU.
 	unloadOne func() bool
 	// architecture is the model's architecture, as its manifest states it.
@@ -121,12 +123,12 @@ func New(cfg Config, m *manifest.Manifest, weights engine.Cache) *Engine {
 // way, with none of the code that fetches experts on demand. It is the reference that other replies
 // are compared with.
 func NewFile(cfg Config, path string) *Engine {
-	e := newEngine(cfg, ipc.Load{File: path}, feeder{})
-	if cfg.ProjectorFile != "" {
-		e.projector = projectorAt(cfg.ProjectorFile)
-	}
-	return e
+	return newEngine(cfg, ipc.Load{File: path}, feeder{})
 }
+
+// ConfirmLoads has the engine call confirm whenever llama.cpp has loaded the model, and use that load only if there is no error.
+// It must be called before the first chat.
+func (e *Engine) ConfirmLoads(confirm func() error) { e.confirmLoad = confirm }
 
 // A DamagedError means that llama.cpp runs, but without some backends whose files are damaged.
 type DamagedError struct{ Reasons []string }
@@ -436,6 +438,9 @@ func (e *Engine) startChild(ctx context.Context, f *feeder) (child *process, err
 	e.load.SavedDir = absolute(e.load.SavedDir)
 	e.load.FitsDisk = f.fitsDisk()
 	child.loaded, err = child.do(ctx, ipc.Command{Load: &e.load}, f, nil)
+	if err == nil && e.confirmLoad != nil {
+		err = e.confirmLoad()
+	}
 	if err != nil {
 		child.stop()
 		return nil, err

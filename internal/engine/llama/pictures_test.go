@@ -5,13 +5,18 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
 // showing returns a request whose first message has some pictures before its words.
@@ -41,7 +46,11 @@ func seeing(t *testing.T, cfg llama.Config, model llamatest.Model) (whole, paged
 		_, errRest := w.Write(file[100:])
 		return errors.Join(errHead, errRest)
 	})
-	return closing(t, llama.NewFile(cfg, path)), paged, reads
+	projector := must(gguf.Open(cfg.ProjectorFile))
+	t.Cleanup(func() { projector.Close() })
+	whole = closing(t, llama.NewFile(cfg, path))
+	whole.UseProjector(llama.ProjectorIn(projector))
+	return whole, paged, reads
 }
 
 func checkPictures(t *testing.T, cfg llama.Config, model llamatest.Model) {
@@ -108,5 +117,55 @@ func TestAPictureThatCannotBeShownIsRefusedOnlyIfItIsNeeded(t *testing.T) {
 		}
 		picture.Needed = false
 		expect(t, e, showing(ask("What?"), picture), want)
+	}
+}
+
+func TestAModelThatSeesNeverAnswersBlind(t *testing.T) {
+	t.Parallel()
+	lacking := onCPU(t)
+	lacking.Libraries = t.TempDir()
+	for _, path := range must(filepath.Glob(filepath.Join(must(libs.Find("")), "*"))) {
+		if name := filepath.Base(path); name != libs.PicturesFile {
+			must(0, os.Symlink(path, filepath.Join(lacking.Libraries, name)))
+		}
+	}
+	noLibrary, _, _ := seeing(t, lacking, llamatest.Model{Arch: llamatest.Qwen3MoE})
+	if _, err := try(t.Context(), noLibrary, showing(ask("What?"), llamatest.Picture(1))); err == nil || !strings.Contains(err.Error(), "install --pictures") {
+		t.Errorf("with no library for pictures, one that is not needed gives %v", err)
+	}
+}
+
+func TestAPictureDoesNotWaitForAnothersDownload(t *testing.T) {
+	t.Parallel()
+	e := closing(t, llama.NewFile(onCPU(t), llamatest.Model{Arch: llamatest.Qwen3MoE, Tags: llamatest.PictureTags()}.Write(t)))
+	file := must(os.ReadFile(llamatest.Projector(t)))
+	stalled := make(chan struct{})
+	resumed := make(chan struct{})
+	var calls atomic.Int32
+	e.UseProjector(func(_ context.Context, begin func(int64) io.Writer) error {
+		w := begin(int64(len(file)))
+		_, errHead := w.Write(file[:100])
+		if calls.Add(1) == 1 {
+			close(stalled)
+			<-resumed
+		}
+		_, errRest := w.Write(file[100:])
+		return errors.Join(errHead, errRest)
+	})
+	req := showing(ask("What?"), llamatest.Picture(1))
+	var (
+		first    outcome
+		firstErr error
+		waiting  sync.WaitGroup
+	)
+	waiting.Go(func() { first, firstErr = try(t.Context(), e, req) })
+	<-stalled
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	second, err := try(ctx, e, req)
+	close(resumed)
+	waiting.Wait()
+	if err != nil || firstErr != nil || first != second {
+		t.Errorf("the stalled chat gives %v, %v, and the other %v, %v", first, firstErr, second, err)
 	}
 }

@@ -45,8 +45,8 @@ type process struct {
 	pipes  ipc.Pipes
 	// loaded is the result of the Load.
 	loaded ipc.Done
-	// hasProjector holds one value. Whoever takes it may load the projector, and must put it back.
-	hasProjector chan bool
+	// hasProjector means that the child has loaded the model's projector.
+	hasProjector atomic.Bool
 	// silent is closed when the child's events have ended.
 	silent chan struct{}
 
@@ -76,8 +76,6 @@ func start(args []string, librariesDir string) (*process, error) {
 		return nil, err
 	}
 	p := &process{cmd: exec.Command(program, args...), exited: make(chan struct{}), silent: make(chan struct{}), calls: make(map[int64]call)}
-	p.hasProjector = make(chan bool, 1)
-	p.hasProjector <- false
 	p.cmd.Dir = librariesDir
 	if runtime.GOOS == "linux" {
 		// This name still means the running program after its file has been upgraded or deleted.

@@ -2,6 +2,7 @@ package llama
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -16,24 +17,20 @@ type Projector func(ctx context.Context, begin func(fileBytes int64) io.Writer) 
 // UseProjector lets the model see pictures. The projector is not called until a request has one. It must be given before the first chat.
 func (e *Engine) UseProjector(p Projector) { e.projector = p }
 
-// projectorAt returns the Projector in a local file.
-func projectorAt(path string) Projector {
+// ProjectorIn returns the Projector in a local file.
+func ProjectorIn(f *gguf.File) Projector {
 	return func(_ context.Context, begin func(int64) io.Writer) error {
-		f, err := gguf.Open(path)
-		if err != nil {
-			return err
-		}
-		defer f.Close()
-		if err := f.CheckProjector(); err != nil {
-			return engine.Refuse("%s: %v", path, err)
-		}
 		const partBytes = 4 << 20
-		_, err = io.CopyBuffer(begin(f.Size), io.NewSectionReader(f, 0, f.Size), make([]byte, partBytes))
+		_, err := io.CopyBuffer(begin(f.Size), io.NewSectionReader(f, 0, f.Size), make([]byte, partBytes))
 		return err
 	}
 }
 
-// asSeen returns a request without the pictures that the model could not be shown.
+// CanShowPictures reports whether this machine could show a picture to a model that has a projector.
+func (c Config) CanShowPictures() bool { return libs.CheckPictures(c.Libraries) == nil }
+
+// asSeen returns a request without its pictures, if the model is one that does not see. A model that sees never answers blind for
+// want of something that can be installed.
 func (e *Engine) asSeen(req engine.Request) (engine.Request, error) {
 	if !req.HasPictures() {
 		return req, nil
@@ -41,31 +38,27 @@ func (e *Engine) asSeen(req engine.Request) (engine.Request, error) {
 	if e.projector == nil {
 		return req.WithoutPictures(engine.NoProjector)
 	}
-	if err := libs.CheckPictures(e.cfg.Libraries); err != nil {
+	switch err := libs.CheckPictures(e.cfg.Libraries); {
+	case errors.Is(err, libs.ErrNoPictures):
 		return req.WithoutPictures(err.Error())
+	case err != nil:
+		return req, engine.Refuse("this model cannot be shown an image: %v", err)
 	}
 	return req, nil
 }
 
-// prepareFor gives a child process the projector, if a request needs it and the child lacks it.
+// prepareFor gives a child process the projector, if a request needs it and the child lacks it. Requests that come together each
+// send it, so that none waits on another's patience.
 func (e *Engine) prepareFor(ctx context.Context, child *process, req engine.Request) error {
-	if !req.HasPictures() {
-		return nil
-	}
-	var loaded bool
-	select {
-	case loaded = <-child.hasProjector:
-		defer func() { child.hasProjector <- loaded }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if loaded {
+	if !req.HasPictures() || child.hasProjector.Load() {
 		return nil
 	}
 	err := e.projector(ctx, func(fileBytes int64) io.Writer {
 		return &projectorWriter{ctx: ctx, child: child, next: ipc.ProjectorPart{FileBytes: fileBytes}}
 	})
-	loaded = err == nil
+	if err == nil {
+		child.hasProjector.Store(true)
+	}
 	return err
 }
 

@@ -13,16 +13,26 @@ import (
 )
 
 // Open returns an engine for the GGUF file at path. The configuration is used only for a real
-// model, and not for a synthetic one.
+// model, and not for a synthetic one. If any of the model's files is overwritten, the engine fails from then on.
 func Open(path string, cfg llama.Config) (engine.Tokenizer, error) {
-	file, err := synth.OpenFile(path)
-	if errors.Is(err, synth.ErrNotSynthetic) {
-		return llama.NewFile(cfg, path), nil
-	}
+	files, err := OpenFiles(path, cfg.ProjectorFile)
 	if err != nil {
 		return nil, err
 	}
-	return synthFile{synth.New(file, file, synth.Options{}), file}, nil
+	file, err := synth.OpenFile(path)
+	switch {
+	case errors.Is(err, synth.ErrNotSynthetic):
+		e := llama.NewFile(cfg, path)
+		e.ConfirmLoads(files.CheckUnchanged) // llama.cpp opens the model by its path.
+		if files.Projector != nil {
+			e.UseProjector(llama.ProjectorIn(files.Projector))
+		}
+		return watched{e, files}, nil
+	case err != nil:
+		files.Close()
+		return nil, err
+	}
+	return watched{synthFile{synth.New(file, file, synth.Options{}), file}, files}, nil
 }
 
 // Reply returns the reply of the GGUF file at path to one request.

@@ -87,3 +87,22 @@ func (f localFile) CheckUnchanged() (conclusive bool, err error) {
 		return true, nil
 	})
 }
+
+// CheckUnwritten returns an error if any of the local files that m has open has been written since it was opened. Unlike
+// CheckUnchanged, it lets a file be renamed, replaced or deleted, which leaves an open file as it was.
+func (m Model) CheckUnwritten() error {
+	for _, f := range m {
+		local, ok := f.Source.(localFile)
+		if !ok {
+			continue
+		}
+		now, err := ctxtime.Within(local.drive, drivePatience, local.file.Stat)
+		if err != nil {
+			return naming(f.Name(), err)
+		}
+		if now.Size() != local.opened.Size() || !now.ModTime().Equal(local.opened.ModTime()) {
+			return fmt.Errorf("%s was overwritten while the model was in use", f.Name())
+		}
+	}
+	return nil
+}

@@ -34,7 +34,6 @@ func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, ou
 	for {
 		m := chosen.version
 		reply, err := c.compute(ctx, chosen, req, out)
-		_, onlyOutOfReach := errors.AsType[*exchange.NoHolderError](err)
 		switch {
 		case err == nil:
 			return reply.result, c.saveWeights(ctx, m, reply, out)
@@ -45,16 +44,20 @@ func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, ou
 			continue
 		case ctx.Err() != nil || !lacksWeights(err):
 			return reply.result, err
-		case chosen.continued && !c.cfg.Inventory.Listed(m) && !onlyOutOfReach:
+		case chosen.continued && !c.cfg.Inventory.Listed(m) && !isOutOfReach(err):
 			return reply.result, fmt.Errorf("%w; this conversation's version of the model is no longer published, and a conversation cannot change versions, so start a new one", err)
 		case chosen.continued || reply.begun:
 			return reply.result, err
 		}
 		// The user has seen nothing of the failed reply yet, so another version of the model may answer instead.
 		chosen.tried = append(chosen.tried, m)
+		mustSee := req.HasPictures() && m.Traits().Projector != ""
+		if mustSee {
+			chosen.tried = append(chosen.tried, c.resolver.blindVersions(chosen.model)...)
+		}
 		other, chooseErr := c.resolver.choose(ctx, chosen.model, chosen.tried...)
-		if chooseErr != nil {
-			return reply.result, c.resolver.suggestVersion(m, err)
+		if chooseErr != nil || (mustSee && other.Traits().Projector == "") {
+			return reply.result, c.resolver.suggestVersion(m, mustSee, err)
 		}
 		chosen.version = other
 	}
@@ -120,6 +123,7 @@ func (c *Chatter) compute(ctx context.Context, chosen choice, req engine.Request
 	name, _, _ := strings.Cut(chosen.model, "@")
 	trail := c.resolver.fingerprints.newTrail(name, inventory.VersionOf(m.Hash()), req.Messages)
 	reply.message.Role = "assistant"
+	finishSight := c.sightOf(m, model.pager).accompany(ctx, req)
 	reply.result, err = model.engine.Chat(ctx, req, func(piece engine.Piece) error {
 		model.pager.Token()
 		if !reply.begun {
@@ -144,6 +148,9 @@ func (c *Chatter) compute(ctx context.Context, chosen choice, req engine.Request
 	}
 	if err == nil && !reply.begun {
 		c.resolver.reportVersion(m, out) // The model's version is normally reported with the first piece, but an empty reply has none.
+	}
+	if err := finishSight(err == nil); err != nil && ctx.Err() == nil {
+		c.resolver.notify(out, "The model's projector could not be saved to disk, so pictures may not work offline. The next one tries again. The reason: "+err.Error())
 	}
 	reply.used = model.pager.Claimed()
 	if err := c.cfg.Metadata.RewriteIfDamaged(m); err != nil {

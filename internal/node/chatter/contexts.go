@@ -28,8 +28,8 @@ func (c *Chatter) savesContexts() bool { return c.cfg.Llama.SavedContextBytes > 
 func (c *Chatter) newLlama(m *manifest.Manifest, p *pager.Pager) *llama.Engine {
 	e := llama.New(c.cfg.Llama, m, p)
 	e.ShareGPU(c.models.unloadFromGPU)
-	if name := m.Traits().Projector; name != "" {
-		e.UseProjector(c.projector(name))
+	if s := c.sightOf(m, p); s.ref != "" {
+		e.UseProjector(s.send)
 	}
 	if c.savesContexts() {
 		e.SaveContexts(c.contextsDir(), c.reserveForContext)

@@ -35,10 +35,22 @@ func persist(ctx context.Context, download func() error) error {
 	persists, patient := ctx.Value(persistsKey{}).(func() bool)
 	for tries := 1; ; tries++ {
 		err := download()
-		if _, noHolder := errors.AsType[*exchange.NoHolderError](err); !noHolder || !patient || tries == maxPatiences || !persists() {
+		if !isOutOfReach(err) || !patient || tries == maxPatiences || !persists() {
 			return err
 		}
 	}
+}
+
+// outOfReach marks an error that, like an *exchange.NoHolderError, may pass when the network is back.
+type outOfReach struct{ error }
+
+func (e outOfReach) Unwrap() error { return e.error }
+
+// isOutOfReach reports whether an error means only that no source has answered in time.
+func isOutOfReach(err error) bool {
+	_, noHolder := errors.AsType[*exchange.NoHolderError](err)
+	_, marked := errors.AsType[outOfReach](err)
+	return noHolder || marked
 }
 
 // mayReturn reports whether the sources of a version may only be away. A retired version has no seed to wait for.

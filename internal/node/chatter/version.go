@@ -279,12 +279,19 @@ func (r resolver) canStart(m *manifest.Manifest) bool {
 	return len(r.disk.toDownload(m, m.DenseSlices())) == 0
 }
 
+// blindVersions returns the versions of a model that have no projector.
+func (r resolver) blindVersions(model string) []*manifest.Manifest {
+	return slices.DeleteFunc(r.versions(model), func(m *manifest.Manifest) bool { return m.Traits().Projector != "" })
+}
+
 // suggestVersion returns the error of a failed chat with m. If another version of the model is complete on this
-// machine, it adds that version's name.
-func (r resolver) suggestVersion(m *manifest.Manifest, err error) error {
+// machine, with its projector if it must see, it adds that version's name.
+func (r resolver) suggestVersion(m *manifest.Manifest, mustSee bool, err error) error {
+	isComplete := func(m *manifest.Manifest) bool { return len(r.disk.toDownload(m, allSlices(m))) == 0 }
 	for _, other := range r.cfg.Metadata.Versions(m.Name()) {
 		eligible := other.Hash() != m.Hash() && !r.cfg.Metadata.Disowned(other.Hash())
-		if eligible && len(r.disk.toDownload(other, allSlices(other))) == 0 {
+		seesEnough := !mustSee || slices.ContainsFunc(r.versions(other.Traits().Projector), isComplete)
+		if eligible && seesEnough && isComplete(other) {
 			return fmt.Errorf("%w; another version of the model is complete on this machine, and you can run it as %s", err, inventory.FullName(other))
 		}
 	}

@@ -80,7 +80,7 @@ func (p *Pager) bytesWithDense(indexes []int) int64 {
 func (p *Pager) bytesBesidesDense(indexes []int) (bytes int64) {
 	needsNoRoom := p.cfg.Store.Room.NeedsNoRoom()
 	for _, i := range indexes {
-		if slice := p.cfg.Manifest.Slice(i); i >= p.cfg.Manifest.Dense() && !needsNoRoom(slice.Hash) {
+		if slice := p.cfg.Manifest.Slice(i); i >= p.dense() && !needsNoRoom(slice.Hash) {
 			bytes += int64(slice.Bytes)
 		}
 	}

@@ -78,36 +78,40 @@ func (v *viewer) close() {
 
 // tokenize returns the tokens of a prompt that may have the marks of pictures. It calls words for the text between them.
 func (v *viewer) tokenize(prompt string, words func(string) ([]token, error)) (tokens []token, _ error) {
+	places := engine.MarksIn(prompt)
+	inPrompt := make(map[string]bool)
+	for _, at := range places {
+		inPrompt[prompt[at[0]:at[1]]] = true
+	}
 	for mark, picture := range v.pictures {
-		if picture.Needed && !strings.Contains(prompt, mark) {
+		if picture.Needed && !inPrompt[mark] {
 			return nil, engine.Refuse("this model's chat template leaves out the image")
 		}
 	}
-	for {
-		at := len(prompt)
-		var mark string
-		for other := range v.pictures {
-			if i := strings.Index(prompt[:at], other); i >= 0 {
-				at, mark = i, other
-			}
+	// text has the words since the last picture that was shown, as far as the offset done.
+	var text strings.Builder
+	done := 0
+	for _, at := range places {
+		mark := prompt[at[0]:at[1]]
+		picture, isMark := v.pictures[mark]
+		if !isMark {
+			continue
 		}
-		if mark == "" {
-			rest, err := words(prompt)
-			return append(tokens, rest...), err
-		}
+		text.WriteString(prompt[done:at[0]])
+		done = at[1]
 		l, err := v.layoutOf(mark)
-		if _, isFaulty := errors.AsType[*engine.RequestError](err); isFaulty && !v.pictures[mark].Needed {
-			prompt = strings.ReplaceAll(prompt, mark, engine.Unseen("image"))
+		if _, isFaulty := errors.AsType[faultyPicture](err); isFaulty && !picture.Needed {
+			text.WriteString(engine.Unseen("image"))
 			continue
 		} else if err != nil {
 			return nil, err
 		}
-		before, err := words(prompt[:at])
+		before, err := words(text.String())
 		if err != nil {
 			return nil, err
 		}
+		text.Reset()
 		tokens = append(tokens, before...)
-		prompt = prompt[at+len(mark):]
 		v.extraCells += l.cells
 		for i, chunk := range l.chunks {
 			v.tiles[fmt.Sprint(chunk)] = tile{mark, i}
@@ -118,7 +122,15 @@ func (v *viewer) tokenize(prompt string, words func(string) ([]token, error)) (t
 			return nil, &engine.TooLongError{PromptTokens: cells, ContextTokens: v.contextTokens}
 		}
 	}
+	rest, err := words(text.String() + prompt[done:])
+	return append(tokens, rest...), err
 }
+
+// A faultyPicture is the error for a picture that no machine could show to the model. A client cannot take such a picture out of
+// its history, so the model is told of it and the conversation goes on. A fault of the machine or the projector fails the request.
+type faultyPicture struct{ error }
+
+func (e faultyPicture) Unwrap() error { return e.error }
 
 func (v *viewer) layoutOf(mark string) (layout, error) {
 	if known, ok := v.projector.layouts[mark]; ok {
@@ -135,7 +147,7 @@ func (v *viewer) divide(mark string) (l layout, err error) {
 	var picture *image.NRGBA
 	v.stepAside(func() { picture, err = bitmap.Decode(v.pictures[mark].File) })
 	if err != nil {
-		return l, engine.Refuse("an image cannot be read: %v", err)
+		return l, faultyPicture{engine.Refuse("an image cannot be read: %v", err)}
 	}
 	side := min(max(picture.Rect.Dx(), picture.Rect.Dy()), maxSide)
 	if v.pictures[mark].Coarse {
@@ -149,7 +161,7 @@ func (v *viewer) divide(mark string) (l layout, err error) {
 		status := p.divide(p.handle, v.chunks, &projectorText{text: &[]byte(pictureMarker + "\x00")[0], parseSpecial: true}, &raw, 1)
 		p.freeBitmap(raw)
 		if status != 0 {
-			return l, engine.Refuse("an image cannot be used: %v", v.failure("divide it into tiles"))
+			return l, faultyPicture{engine.Refuse("an image cannot be used: %v", v.failure("divide it into tiles"))}
 		}
 		l, largest, err := p.describe(v.chunks, mark)
 		if err != nil {

@@ -3,6 +3,7 @@
 package child
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -61,10 +62,14 @@ type projectorText struct {
 }
 
 // receiveProjector takes the next part of the projector's file. mtmd reads only files, so the parts are joined in one that is in memory.
+// Several chats may send the file at once, each from its start.
 func (m *model) receiveProjector(part ipc.ProjectorPart) (err error) {
 	m.freeUp(2 * int64(len(part.Data)))
 	if m.projector != nil {
 		return nil
+	}
+	if part.Offset > m.projectorBytes {
+		return errors.New("the model's projector could not be loaded for another chat; try again")
 	}
 	if m.projectorPath == "" {
 		if m.projectorPath, m.dropProjectorFile, err = hollowFile(nil, 0); err != nil {
@@ -76,13 +81,18 @@ func (m *model) receiveProjector(part ipc.ProjectorPart) (err error) {
 		return err
 	}
 	defer f.Close()
-	if _, err := f.WriteAt(part.Data, part.Offset); err != nil || part.Offset+int64(len(part.Data)) < part.FileBytes {
+	if _, err := f.WriteAt(part.Data, part.Offset); err != nil {
 		return err
+	}
+	m.projectorBytes = max(m.projectorBytes, part.Offset+int64(len(part.Data)))
+	if m.projectorBytes < part.FileBytes {
+		return nil
 	}
 	m.freeUp(part.FileBytes)
 	m.projector, err = m.loadProjector()
 	m.dropProjectorFile()
 	m.projectorPath = ""
+	m.projectorBytes = 0
 	return err
 }
 
@@ -110,7 +120,7 @@ func (m *model) loadProjector() (*projector, error) {
 // pictureMarker is the text that mtmd is given in place of a prompt, so that its chunks are those of the picture alone.
 const pictureMarker = "<picture>"
 
-// loadMtmd loads mtmd from the folder of the libraries. It looks beside itself for the others, by the names that they have in its own
+// loadMtmd loads mtmd for the libraries in a folder. It looks beside itself for the others, by the names that they have in its own
 // build. So it is opened in a private folder, in which those names are links to the libraries that are already loaded.
 func loadMtmd(dir string) (symbolFinder, error) {
 	links, err := os.MkdirTemp("", "kestrel-mtmd-")
@@ -121,9 +131,12 @@ func loadMtmd(dir string) (symbolFinder, error) {
 	main, _ := libs.MainIn(dir)
 	name := filepath.Base(main)
 	for link, target := range map[string]string{
-		libs.PicturesFile: libs.PicturesFile, "libllama.so.0": name, "libggml.so.0": strings.Replace(name, "llama", "ggml", 1), "libggml-base.so.0": "libggml-base.so",
+		libs.PicturesFile:   libs.PicturesFor(dir),
+		"libllama.so.0":     filepath.Join(dir, name),
+		"libggml.so.0":      filepath.Join(dir, strings.Replace(name, "llama", "ggml", 1)),
+		"libggml-base.so.0": filepath.Join(dir, "libggml-base.so"),
 	} {
-		if err := os.Symlink(filepath.Join(dir, target), filepath.Join(links, link)); err != nil {
+		if err := os.Symlink(target, filepath.Join(links, link)); err != nil {
 			return nil, err
 		}
 	}

@@ -27,7 +27,18 @@ const (
 // ErrNoPictures is why other platforms cannot have the library.
 var ErrNoPictures = errors.New("pictures work only on Linux with x86-64 so far")
 
-// CheckPictures returns an error unless the folder that Find gives has the library for pictures.
+// PicturesFor returns the path of the library for pictures that goes with the libraries in dir. A folder that lacks it, but has the
+// pinned build, uses the one that was shipped with this program.
+func PicturesFor(dir string) string {
+	own := filepath.Join(dir, PicturesFile)
+	bundled := bundledDir()
+	if _, err := os.Stat(own); err == nil || bundled == "" || OtherBuild(dir) != "" {
+		return own
+	}
+	return filepath.Join(bundled, PicturesFile)
+}
+
+// CheckPictures returns an error unless there is a library for pictures for the folder that Find gives.
 func CheckPictures(chosen string) error {
 	dir, err := Find(chosen)
 	switch {
@@ -36,7 +47,7 @@ func CheckPictures(chosen string) error {
 	case err != nil:
 		return err
 	}
-	if _, err := os.Stat(filepath.Join(dir, PicturesFile)); err != nil {
+	if _, err := os.Stat(PicturesFor(dir)); err != nil {
 		return errors.New("llama.cpp's library for pictures is not installed; run `kestrel engine install --pictures`")
 	}
 	return nil
