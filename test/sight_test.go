@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -74,10 +75,6 @@ func TestAVersionThatHasOnlyHadWordsCanStillSeeOnceItIsReplaced(t *testing.T) {
 	t.Parallel()
 	old := newSeer(t, 1)
 	s, m := newSeerSwarm(t, old)
-	s.volunteer().daemon("donate", "--disk", "100MB")
-	s.await("the donor has the model and its projector", func(status wire.Status) bool {
-		return len(status.Models) == 2 && status.Models[0].MinCopies > 0 && status.Models[1].MinCopies > 0
-	})
 	url := m.daemon("serve").URL
 	var words struct{ Kestrel struct{ Version string } }
 	eventually(t, "a turn of words has fetched the projector's manifest", func() bool {
@@ -107,10 +104,16 @@ func TestOfflineAPictureGoesToTheKeptVersionThatCanSeeIt(t *testing.T) {
 	old := newSeer(t, 1)
 	s, m := newSeerSwarm(t, old)
 	m.run("pull", "--all", "seer")
+	useNewest := func() {
+		listed, _ := s.catalog().Named("seer")
+		m.run("run", "seer@"+inventory.VersionOf(listed.Manifest), "--max-tokens", "1", "Hello")
+	}
+	s.operator.run("withdraw", "seer")
+	s.operator.run("publish", "--no-profile", "--name", "seer", newSeer(t, 3).model)
+	s.awaitCatalog()
+	useNewest()
 	s.publishSeer(newSeer(t, 2))
-	var shown struct{ Version string }
-	m.query(&shown, "show", "seer")
-	m.run("run", "seer@"+shown.Version, "--max-tokens", "1", "Hello")
+	useNewest()
 	for _, path := range m.manifests() {
 		raw, err := os.ReadFile(path)
 		check(t, err)

@@ -2,9 +2,11 @@
 package localfiles
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -71,11 +73,6 @@ func open(path string, cfg llama.Config) (*model, error) {
 	m.Engine = manifest.EngineFor(files)
 	m.Facts = llama.FactsOf(files)
 	m.Facts.Sees = opened.Projector != nil
-	// Hashing the weights would take minutes, so the version stands for the files' sizes and times.
-	var stamps []byte
-	for _, info := range opened.All().AsOpened() {
-		stamps = fmt.Appendln(stamps, info.Size(), info.ModTime().UnixNano())
-	}
 	for _, f := range files {
 		m.Bytes += f.Size
 	}
@@ -85,9 +82,31 @@ func open(path string, cfg llama.Config) (*model, error) {
 		}
 	}
 	m.LocalBytes = m.Bytes
-	m.Manifest = manifest.Sum(stamps)
+	if m.Manifest, err = identify(opened.All()); err != nil {
+		opened.Close()
+		return nil, err
+	}
 	m.Version = inventory.VersionOf(m.Manifest)
 	return m, nil
+}
+
+// identify returns the hash that stands for the version of some files. Hashing all of the weights would take minutes, so it covers
+// each file's size, time and header, and the start of each tensor. Some package managers give all files one time.
+func identify(files gguf.Model) (manifest.Hash, error) {
+	const sampleBytes = 4 << 10
+	var stamps bytes.Buffer
+	for i, info := range files.AsOpened() {
+		f := files[i]
+		fmt.Fprintln(&stamps, info.Size(), info.ModTime().UnixNano())
+		samples := []io.Reader{io.NewSectionReader(f, 0, min(f.DataOffset, f.Size))}
+		for _, t := range f.Tensors {
+			samples = append(samples, io.NewSectionReader(f, t.Offset, min(t.Bytes(), sampleBytes)))
+		}
+		if _, err := stamps.ReadFrom(io.MultiReader(samples...)); err != nil {
+			return manifest.Hash{}, err
+		}
+	}
+	return manifest.Sum(stamps.Bytes()), nil
 }
 
 // List implements api.Backend.

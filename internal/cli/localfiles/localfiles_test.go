@@ -103,3 +103,16 @@ func TestAnEmbedderIsListedWithTheContextThatItGets(t *testing.T) {
 		t.Errorf("a model that reads 8192 tokens is said to read %d", m.ContextTokens)
 	}
 }
+
+func TestFilesOfOneSizeAndTimeHaveDifferentVersions(t *testing.T) {
+	var versions []string
+	for _, seed := range []uint64{1, 2, 1} {
+		path := llamatest.Model{Arch: llamatest.Mixtral, Dense: true, Layers: 1, Seed: seed}.Write(t)
+		check(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+		_, m := open(t, path, llama.Config{})
+		versions = append(versions, m.Version)
+	}
+	if versions[0] == versions[1] || versions[0] != versions[2] {
+		t.Errorf("a model, another and the first again have the versions %v", versions)
+	}
+}
