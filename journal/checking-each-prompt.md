@@ -21,7 +21,7 @@ Each earlier check covered one kind of text at one stage, or a fixed conversatio
 The arrangements, in order: the user speaks first and in turn; words are apart from calls; each call is a message; and the tools, the calls or the results are written as text.
 Keeping one only if fewer probes are lost needs no table of which cures what. A template that raises an error gets only the first, since the others would talk past a refusal that it means.
 
-Earlier reasoning is not probed, since templates drop it on purpose. Nor are the tools that `tool_choice` forbids. A picture's mark is a part of its message's text.
+A tool's schema has [probes of its own](bugs/gpt-oss-is-not-shown-a-tools-parameters.md). Earlier reasoning is not probed, since templates drop it on purpose. Nor are the tools that `tool_choice` forbids. A picture's mark is a part of its message's text.
 
 ## Cost
 

@@ -49,6 +49,7 @@ type trial struct {
 // prompt renders a request whose texts have been quoted and whose calls have been paired. It fails if the prompt would lack any
 // part of it, other than earlier reasoning, which templates leave out on purpose.
 func (t *Template) prompt(req engine.Request) (string, error) {
+	req.Tools = t.withWholeSchemas(req)
 	probed, parts := withProbes(req)
 	if t.ignoresUser {
 		parts = nil
@@ -118,6 +119,9 @@ func withProbes(req engine.Request) (_ engine.Request, parts []string) {
 	req.Tools = slices.Clone(req.Tools)
 	for i, tool := range req.Tools {
 		req.Tools[i].Name += next("the tool %.60s", tool.Name)
+		if tool.Description != "" {
+			req.Tools[i].Description += next("the description of the tool %.60s", tool.Name)
+		}
 	}
 	if req.Schema != nil && !req.MustCall {
 		req.SchemaPurpose += next("the schema of the reply")

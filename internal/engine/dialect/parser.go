@@ -97,6 +97,8 @@ type Parser struct {
 	passedWrapperEnd bool
 	// afterStray means that any further word would follow an unknown control token. See strays.go.
 	afterStray bool
+	// mayNameRole means that the latest token may have begun another message.
+	mayNameRole bool
 	// awaitsCall means that the model has written a token that announces a call.
 	awaitsCall bool
 	// hasEnded means that no more text will come.

@@ -17,6 +17,7 @@ func TestAnUnknownControlTokenJoinsNoTexts(t *testing.T) {
 			"<|inner|>Perhaps":                          "",
 			"Perhaps 1<|other|>\n¦7":                    "",
 			"Perhaps 1<|reply|>7":                       "",
+			"4<|start|>user\n2 more?":                   "",
 			"<|reply|>7<|stop|>\n":                      "7",
 			"It is <|begin_of_box|>7<|end_of_box|>, so": "It is 7, so",
 		} {

@@ -214,7 +214,7 @@ func (t *Template) renderAt(level engine.Effort, req engine.Request, messages []
 		var tools []any
 		for _, tool := range req.Tools {
 			tools = append(tools, jinja.Dict("type", "function", "function",
-				jinja.Dict("name", tool.Name, "description", t.description(tool), "parameters", jinja.FromJSON(string(tool.Parameters)))))
+				jinja.Dict("name", tool.Name, "description", tool.Description, "parameters", jinja.FromJSON(string(tool.Parameters)))))
 		}
 		variables["tools"] = jinja.List(tools...)
 	}
