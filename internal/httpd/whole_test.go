@@ -38,6 +38,7 @@ func TestAResultLosesOnlyWhatIsEncoded(t *testing.T) {
 		`{"type": "json", "json": {"encrypted_content": "by AES"}}`:                   "by AES",
 		`{"type": "json", "json": {"cache_control": "no-store"}}`:                     "no-store",
 		`{"type": "json", "json": {"id": 1234567890123456789}}`:                       "1234567890123456789",
+		`{"type": "json", "json": "a < b"}`:                                           "a < b",
 		`{"type": "profile", "name": "Ada"}`:                                          "Ada",
 		`{"type": "resource", "resource": {"blob": "SECRET"}}`:                        "cannot see",
 		`{"type": "json", "json": {"logos": ["data:image/png;base64,SECRETSECRET"]}}`: "cannot see",
@@ -61,11 +62,17 @@ func TestClearingTellsCallsWithOneIDApart(t *testing.T) {
 	}
 }
 
-func TestASmallRequestCannotGrowPastTheLimits(t *testing.T) {
+// onePixel returns a picture in base64.
+func onePixel(t *testing.T) string {
+	t.Helper()
 	var file bytes.Buffer
 	if err := png.Encode(&file, image.NewGray(image.Rect(0, 0, 1, 1))); err != nil {
 		t.Fatal(err)
 	}
+	return base64.StdEncoding.EncodeToString(file.Bytes())
+}
+
+func TestASmallRequestCannotGrowPastTheLimits(t *testing.T) {
 	many := func(count int, element string) string { return strings.Repeat(element+",", count) + element }
 	namespace := func(field string) string {
 		return fmt.Sprintf(`[{"type": "namespace", "name": "n", %q: %q, "tools": [%s]}]`, field, strings.Repeat("a", api.MaxRequestBytes/200), many(200, `{"type": "function", "name": "f"}`))
@@ -76,7 +83,7 @@ func TestASmallRequestCannotGrowPastTheLimits(t *testing.T) {
 		"a choice":     {responsesPath, `"tool_choice": {"type": "allowed_tools", "tools": ` + namespace("name") + "}"},
 		"found tools":  {responsesPath, items(`{"type": "tool_search_output", "tools": ` + namespace("name") + "}")},
 		"objects":      {ollamaPath, `"tools": [` + many(250_000, "{}") + "]"},
-		"pictures":     {ollamaPath, messages(`{"role": "user", "images": [`+many(1024, `"`+base64.StdEncoding.EncodeToString(file.Bytes())+`"`)+`]}`, question)},
+		"pictures":     {ollamaPath, messages(`{"role": "user", "images": [`+many(1024, `"`+onePixel(t)+`"`)+`]}`, question)},
 	} {
 		if w := postFields(handler(says(nil)), test.path, test.fields); w.Code != http.StatusRequestEntityTooLarge {
 			t.Errorf("%s: got %d %.200s", name, w.Code, w.Body)
@@ -97,6 +104,29 @@ func TestNoSettingPassesForEmptyOrForBookkeeping(t *testing.T) {
 	dated := `"tools": [{"type": "custom", "name": "f", "format": {"type": "grammar", "syntax": "regex", "definition": "a|b"}}]`
 	if tool := requestOf(t, responsesPath, dated).Tools[0]; !tool.Strict || !strings.Contains(string(tool.Parameters), `"^(?:a|b)$"`) {
 		t.Errorf("the tool's parameters are %s", tool.Parameters)
+	}
+}
+
+func TestOnlyAToolFromTheConversationReplacesItsNamesake(t *testing.T) {
+	const two = `"tools": [{"type": "function", "function": {"name": "f", "description": "A."}}, {"type": "function", "function": {"name": "f"}}]`
+	for path, fields := range map[string]string{
+		chatPath: two, messagesPath: `"tools": [{"name": "f", "description": "A."}, {"name": "f"}]`,
+		responsesPath: `"tools": [{"type": "function", "name": "a__f"}, {"type": "namespace", "name": "a", "tools": [{"type": "function", "name": "f"}]}]`,
+	} {
+		if w := postFields(handler(says(nil)), path, fields); w.Code != http.StatusBadRequest {
+			t.Errorf("%s: got %d %s", fields, w.Code, w.Body)
+		}
+	}
+	added := items(`{"type": "additional_tools", "tools": [{"type": "function", "name": "f", "description": "New."}]}`, question)
+	if got := requestOf(t, responsesPath, added+`, "tools": [{"type": "function", "name": "f"}]`).Tools; len(got) != 1 || got[0].Description != "New." {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestTheAssistantsPictureReachesTheEngine(t *testing.T) {
+	shown := from("assistant", `{"type": "input_image", "image_url": "data:image/png;base64,`+onePixel(t)+`"}`)
+	if got := requestOf(t, responsesPath, items(question, shown, question)).Messages[1]; len(got.Pictures) != 1 {
+		t.Errorf("got %+v", got)
 	}
 }
 

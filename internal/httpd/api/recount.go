@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
@@ -34,7 +35,16 @@ func Recount(raw []byte) Text {
 	_ = decoder.Decode(&decoded) // The request has already been decoded once.
 	// This is for the server, and moves from one request to the next.
 	delete(decoded, "cache_control")
-	return Text{Words: encode(readable(decoded, kind)), Foreign: foreign}
+	return Text{Words: PlainJSON(readable(decoded, kind)), Foreign: foreign}
+}
+
+// PlainJSON encodes a plain value for a model to read, with no escapes for HTML.
+func PlainJSON(value any) string {
+	var text strings.Builder
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(value) // Plain values can always be encoded.
+	return strings.TrimSpace(text.String())
 }
 
 // readable returns a decoded JSON value with a note in place of each string that is encoded or encrypted. It is within a block of

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"maps"
 	mathrand "math/rand/v2"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -76,17 +77,23 @@ func (t *Turn) FillBefore(suffix string) {
 	}
 }
 
-// Offer gives the model some tools. If several have one name, the last replaces the first.
-func (t *Turn) Offer(tools []engine.Tool) {
+// Offer gives the model the tools that a request lists, and those that have come in its conversation. One of the latter replaces any
+// earlier tool of its name.
+func (t *Turn) Offer(listed, later []engine.Tool) error {
 	places := make(map[string]int)
-	for _, tool := range tools {
-		if at, isKnown := places[tool.Name]; isKnown {
+	for i, tool := range slices.Concat(listed, later) {
+		at, isKnown := places[tool.Name]
+		switch {
+		case !isKnown:
+			places[tool.Name] = len(t.Tools)
+			t.Tools = append(t.Tools, tool)
+		case i >= len(listed):
 			t.Tools[at] = tool
-			continue
+		case !reflect.DeepEqual(t.Tools[at], tool):
+			return engine.Refuse("the request has two different tools named %.60q; rename one", tool.Name)
 		}
-		places[tool.Name] = len(t.Tools)
-		t.Tools = append(t.Tools, tool)
 	}
+	return nil
 }
 
 // Forbid takes back the tools whose names isForbidden picks.
@@ -203,7 +210,7 @@ func withObjectArguments(calls []engine.Call) []engine.Call {
 		case text == "null":
 			calls[i].Arguments = "{}"
 		case text != "" && (text[0] != '{' || !json.Valid([]byte(text))):
-			calls[i].Arguments = encode(Object{"arguments": call.Arguments})
+			calls[i].Arguments = PlainJSON(Object{"arguments": call.Arguments})
 		}
 	}
 	return calls

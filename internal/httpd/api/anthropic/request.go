@@ -113,8 +113,8 @@ func (r *request) offer(t *api.Turn) error {
 			}
 		}
 	}
-	var functions []engine.Tool
-	for _, tool := range tools {
+	var listed, later []engine.Tool
+	for i, tool := range tools {
 		if len(tool.Callers) > 0 && !slices.Contains(tool.Callers, "direct") {
 			return engine.Refuse("a tool's allowed_callers must include direct, since Kestrel runs no code that could call it")
 		}
@@ -122,11 +122,16 @@ func (r *request) offer(t *api.Turn) error {
 		for _, example := range tool.Examples {
 			description = fmt.Appendf(description, "\nExample input: %s", example)
 		}
-		if !strings.HasPrefix(tool.Type, toolSearch) {
-			functions = append(functions, engine.Tool{Name: tool.Name, Description: string(description), Parameters: tool.Schema, Strict: tool.Strict})
+		function := engine.Tool{Name: tool.Name, Description: string(description), Parameters: tool.Schema, Strict: tool.Strict}
+		switch {
+		case strings.HasPrefix(tool.Type, toolSearch):
+		case i < len(r.Tools):
+			listed = append(listed, function)
+		default:
+			later = append(later, function)
 		}
 	}
-	t.Offer(functions)
+	err := t.Offer(listed, later)
 	t.Forbid(func(name string) bool { return isRemoved[name] })
-	return nil
+	return err
 }

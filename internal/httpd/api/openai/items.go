@@ -129,12 +129,14 @@ func addItems(t *api.Turn, items []item) {
 	// said is the assistant's turn so far, or is nil. Its texts are in content and reasoning until it ends.
 	var said *engine.Message
 	var content, reasoning strings.Builder
+	var pictures []engine.Picture
 	endTurn := func() {
 		if said != nil {
 			said.Reasoning = reasoning.String()
-			t.Add(*said, api.Text{Words: content.String()})
+			t.Add(*said, api.Text{Words: content.String(), Pictures: pictures})
 		}
 		said = nil
+		pictures = nil
 		content.Reset()
 		reasoning.Reset()
 	}
@@ -160,6 +162,7 @@ func addItems(t *api.Turn, items []item) {
 			}
 			assistant(engine.Piece{Content: it.Content.Words})
 			said.Name = it.Name
+			pictures = append(pictures, it.Content.Pictures...)
 		case kind == itemMessage:
 			other(engine.Message{Role: it.Role, Name: it.Name}, it.Content)
 		case kind == itemReasoning:

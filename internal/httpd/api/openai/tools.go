@@ -25,19 +25,22 @@ type toolbox struct {
 	Tools      []tool                `json:"tools"`
 	ToolChoice toolChoice            `json:"tool_choice"`
 	Parallel   engine.Optional[bool] `json:"parallel_tool_calls"`
+
+	// loaded has the tools that came in the course of the conversation.
+	loaded []tool
 }
 
 // load adds the tools that came in the course of a conversation.
 func (b *toolbox) load(items []item) {
 	for _, it := range items {
-		b.Tools = append(b.Tools, it.Tools...)
+		b.loaded = append(b.loaded, it.Tools...)
 	}
 }
 
 // checkSize refuses tools that would be too large once each has the name and the description of its namespace.
 func (b toolbox) checkSize() error {
 	var bytes int64
-	for _, outer := range slices.Concat(b.Tools, b.ToolChoice.Tools, b.ToolChoice.Allowed.Tools) {
+	for _, outer := range slices.Concat(b.Tools, b.loaded, b.ToolChoice.Tools, b.ToolChoice.Allowed.Tools) {
 		bytes += int64(len(outer.Tools)) * int64(len(outer.Name)+len(outer.Description))
 	}
 	if bytes > api.MaxRequestBytes {
@@ -47,12 +50,14 @@ func (b toolbox) checkSize() error {
 }
 
 func (b toolbox) offer(t *api.Turn) error {
-	var functions []engine.Tool
+	var listed, later []engine.Tool
 	searchesWeb := false
 	byName := make(map[string]member)
-	for _, m := range members(b.Tools) {
+	own := members(b.Tools)
+	for i, m := range append(own, members(b.loaded)...) {
 		f, err := m.asFunction()
 		namesake, isKnown := byName[f.Name]
+		byName[f.Name] = m
 		switch {
 		case m.Type == toolSearch && m.Execution != "client":
 			// The model is given every tool at once, so the server has none to search for.
@@ -65,16 +70,19 @@ func (b toolbox) offer(t *api.Turn) error {
 			return err
 		case isKnown && namesake.Namespace != m.Namespace:
 			return engine.Refuse("two tools would both be named %.60q once their namespaces are added; rename one", f.Name)
+		case i < len(own):
+			listed = append(listed, f)
 		default:
-			byName[f.Name] = m
-			functions = append(functions, f)
+			later = append(later, f)
 		}
 	}
 	if searchesWeb {
 		// The search is only of the server's own store of pages, which is empty. The model is told its result in advance.
 		instruct(t, "A search of the web would find nothing here. If you are asked for one, say so.")
 	}
-	t.Offer(functions)
+	if err := t.Offer(listed, later); err != nil {
+		return err
+	}
 	t.OneCall = !b.Parallel.Or(true)
 	return b.ToolChoice.apply(t)
 }
@@ -202,13 +210,7 @@ type customCall struct {
 	Input string `json:"input"`
 }
 
-func customArguments(input string) string {
-	var text strings.Builder
-	encoder := json.NewEncoder(&text)
-	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(customCall{input}) // A string can always be encoded.
-	return strings.TrimSpace(text.String())
-}
+func customArguments(input string) string { return api.PlainJSON(customCall{input}) }
 
 func customInput(arguments string) string {
 	var call customCall
@@ -221,7 +223,7 @@ type toolIndex map[string]member
 
 func (b toolbox) index() toolIndex {
 	index := make(toolIndex)
-	for _, m := range members(b.Tools) {
+	for _, m := range members(slices.Concat(b.Tools, b.loaded)) {
 		index[m.qualified()] = m
 	}
 	return index
