@@ -121,6 +121,8 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 	var last struct {
 		before []engine.Message
 		prompt engine.Message
+		// unsent counts the prompt's pictures that are attached again, because its turn was not kept.
+		unsent int
 	}
 	fmt.Fprintln(c.Notes, "Send a message. Type /help for commands, or press Ctrl-D to leave.")
 	for {
@@ -144,9 +146,11 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 			c.version = ""
 			c.attached = nil
 			last.prompt = engine.Message{}
+			last.unsent = 0
 			continue
 		case text == "/retry" && last.prompt.Content != "":
 			c.Request.Sampling.Seed++
+			c.attached = c.attached[last.unsent:]
 		case text == "/set nothink":
 			c.Request.Effort = engine.EffortNone
 			fmt.Fprintln(c.Notes, "The model will answer without reasoning first.")
@@ -171,6 +175,12 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 		}
 		if err := c.stoppableTurn(ctx, last.before, last.prompt); err != nil {
 			return err
+		}
+		last.unsent = 0
+		if isKept := len(c.Request.Messages) > len(last.before); !isKept && len(last.prompt.Pictures) > 0 {
+			last.unsent = len(last.prompt.Pictures)
+			c.attached = slices.Concat(last.prompt.Pictures, c.attached)
+			fmt.Fprintln(c.Notes, "The picture is still attached, and will go with your next message.")
 		}
 	}
 }

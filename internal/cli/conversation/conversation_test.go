@@ -229,3 +229,21 @@ func TestAPipeIsToldOfAReplyThatHasOnlyReasoning(t *testing.T) {
 		}
 	}
 }
+
+func TestAPictureStaysAttachedUntilATurnHasKeptIt(t *testing.T) {
+	for typed, want := range map[string][]int{"a\na\nb\n": {1, 1, 0}, "a\n/retry\nb\n": {1, 1, 0}} {
+		var shown []int
+		talk := Conversation{
+			Out: io.Discard, Notes: io.Discard, Status: progress.NewLine(io.Discard), attached: []engine.Picture{{File: []byte("a")}},
+			Chat: func(_ context.Context, req engine.Request, _ func(engine.Piece) error) (engine.Result, error) {
+				if shown = append(shown, len(req.Messages[len(req.Messages)-1].Pictures)); len(shown) == 1 {
+					return engine.Result{}, errors.New("no reachable holder")
+				}
+				return engine.Result{}, nil
+			},
+		}
+		if err := talk.interact(t.Context(), editor.Plain(strings.NewReader(typed), io.Discard)); err != nil || !slices.Equal(shown, want) {
+			t.Errorf("after %q, the messages had %v pictures, and the error is %v", typed, shown, err)
+		}
+	}
+}
