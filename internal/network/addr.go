@@ -18,17 +18,23 @@ func isPublic6(ip netip.Addr) bool { return ip.Is6() && ip.IsGlobalUnicast() && 
 // localIPs returns the addresses, other than loopback and link-local ones, that the
 // sockets can be reached at from the same network.
 func (h *Host) localIPs() []netip.Addr {
-	ips := []netip.Addr{h.sockets.Addr().Addr()}
+	ips, _ := h.listLocalIPs() // If the system cannot list its interfaces, the node goes on without their addresses.
+	return ips
+}
+
+// listLocalIPs is like localIPs, for a caller that must not take a failure for the loss of every address.
+func (h *Host) listLocalIPs() (ips []netip.Addr, err error) {
+	ips = []netip.Addr{h.sockets.Addr().Addr()}
 	if ips[0].IsUnspecified() {
-		// If the system cannot list its interfaces, the node goes on without their addresses.
-		addrs, _ := net.InterfaceAddrs()
+		var addrs []net.Addr
+		addrs, err = net.InterfaceAddrs()
 		for _, addr := range addrs {
 			if prefix, err := netip.ParsePrefix(addr.String()); err == nil {
 				ips = append(ips, prefix.Addr())
 			}
 		}
 	}
-	return slices.DeleteFunc(ips, func(ip netip.Addr) bool { return !ip.IsGlobalUnicast() })
+	return slices.DeleteFunc(ips, func(ip netip.Addr) bool { return !ip.IsGlobalUnicast() }), err
 }
 
 // localAddrs returns a few of the machine's IPv4 and IPv6 addresses, each with the listening port, as host:port.

@@ -274,8 +274,8 @@ func (r *reachMonitor) watchInterfaces() {
 	h := r.host
 	known := h.localIPs()
 	for ctxtime.Sleep(h.ctx, watchEvery) {
-		now := h.localIPs()
-		if slices.Equal(now, known) {
+		now, err := h.listLocalIPs()
+		if err != nil || slices.Equal(now, known) {
 			continue
 		}
 		h.sockets.Abandon(slices.DeleteFunc(known, func(ip netip.Addr) bool { return slices.Contains(now, ip) }))

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -115,9 +116,9 @@ type localTracker struct {
 
 func (l *localTracker) answeredAt(id wire.PeerID, from netip.AddrPort) {
 	isInvited := slices.ContainsFunc(l.invited, func(t wire.Peer) bool { return t.ID == id })
-	isPublic := httprange.Beside(nil)(from.Addr()) == nil
+	isLocal := errors.Is(httprange.Beside(nil)(from.Addr()), httprange.ErrForbidden)
 	address := from.String()
-	if isInvited && !isPublic && address != l.address() {
+	if isInvited && isLocal && address != l.address() {
 		l.met.Store(&address)
 		_ = durable.WriteFile(l.path, []byte(address), 0o600) // Without the file, a tracker must answer the next process too.
 	}

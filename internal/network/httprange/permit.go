@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
+	"syscall"
 )
 
 // ErrForbidden reports a download address inside this machine's own network, which a swarm outside it may not use.
@@ -18,10 +20,18 @@ var ErrForbidden = errors.New("the address is inside this machine's own network,
 // Internet, and a local network only if all of the trackers are in it or on this machine. Otherwise an operator
 // could have volunteers send requests to their own routers and printers.
 func Beside(trackers []string) func(netip.Addr) error {
-	return func(ip netip.Addr) error {
-		own, _ := net.InterfaceAddrs()
-		return permit(ip, trackers, own)
+	return func(ip netip.Addr) error { return permitAmong(net.InterfaceAddrs, ip, trackers) }
+}
+
+// permitAmong is the rule of Beside, for a machine whose addresses are listed by a function. A system that never lets a process
+// list them leaves only the private ranges to go by. Any other failure passes, and until then no address can be judged.
+func permitAmong(list func() ([]net.Addr, error), ip netip.Addr, trackers []string) error {
+	own, err := list()
+	isBarred := errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EAFNOSUPPORT) || errors.Is(err, syscall.EPROTONOSUPPORT) || errors.Is(err, errors.ErrUnsupported)
+	if refusal := permit(ip, trackers, own); refusal != nil || err == nil || isBarred {
+		return refusal
 	}
+	return fmt.Errorf("cannot tell whether %v is inside this machine's own network: %w", ip, err)
 }
 
 // permit is the rule of Beside, for a machine whose interfaces have the given addresses.

@@ -3,6 +3,7 @@ package httprange
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -168,7 +169,8 @@ func (p *vettedProxy) vet(ctx context.Context, host string) lookup {
 		found.refusal = cmp.Or(found.refusal, p.permit(ip))
 	}
 	slices.SortStableFunc(found.addrs, func(a, b netip.Addr) int { return a.BitLen() - b.BitLen() })
-	if len(addrs) == 0 && !p.trusted {
+	isUnjudged := found.refusal != nil && !errors.Is(found.refusal, ErrForbidden)
+	if isUnjudged || (len(addrs) == 0 && !p.trusted) {
 		return found // The request fails, so the next one must ask again.
 	}
 
