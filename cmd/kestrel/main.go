@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	_ "github.com/kestrel-commons/kestrel/internal/cli/smallstacks" // It acts as the program starts.
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
@@ -33,7 +34,10 @@ func main() {
 	_ = os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true")
 
 	ctx := interrupt.Context()
-	err := store.ExplainFull(autostart.Run(ctx, newRoot().ExecuteContext))
+	err := store.ExplainFull(autostart.Run(ctx, func(ctx context.Context) error {
+		durable.WaitForDescriptorsUntil(ctx)
+		return newRoot().ExecuteContext(ctx)
+	}))
 	interrupted := ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx)))
 	switch {
 	case err == nil:

@@ -1,9 +1,11 @@
 package durable
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -11,13 +13,30 @@ import (
 // DescriptorPatience is how long a lack of file descriptors is waited out. It equals a chat's default patience with the network.
 const DescriptorPatience = time.Minute
 
+// lastWait is how long a process that has been asked to stop still waits for descriptors in all. Closing its sockets may free some.
+const lastWait = 3 * time.Second
+
+// waitsEnded belongs to the whole process, as its descriptors do.
+var waitsEnded atomic.Bool
+
+// WaitForDescriptorsUntil ends all waiting for descriptors in this process, soon after ctx ends. A shutdown would otherwise wait
+// for one file after another.
+func WaitForDescriptorsUntil(ctx context.Context) {
+	context.AfterFunc(ctx, func() { time.AfterFunc(lastWait, func() { waitsEnded.Store(true) }) })
+}
+
+// LacksDescriptors reports whether an error means that the process or the system has too many open files.
+func LacksDescriptors(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
 // AwaitDescriptors calls open, and again for as long as it fails because the process or the system has too many open files, up to
 // DescriptorPatience. Callers then see a slow disk, which they all cope with. See journal/out-of-descriptors.md.
 func AwaitDescriptors[T any](open func() (T, error)) (T, error) {
 	const pause = 50 * time.Millisecond
 	for waited := time.Duration(0); ; waited += pause {
 		opened, err := open()
-		if lacking := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE); !lacking || waited >= DescriptorPatience {
+		if !LacksDescriptors(err) || waited >= DescriptorPatience || waitsEnded.Load() {
 			return opened, err
 		}
 		time.Sleep(pause)
