@@ -105,3 +105,34 @@ func TestSharingEndsInTimeAndGivesWayToOtherCommands(t *testing.T) {
 	m.chatAtTerminal(`"$@"`, "--keep-sharing", "2s").await("exited with 0")
 	eventually(t, "its time is up", func() bool { return !node.InUse(m.data) })
 }
+
+func TestAChatInTheBackgroundOrInAScriptAsksNothing(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	for _, line := range []string{`set -m; "$@" & wait $!`, `set -m; sh -c '"$@"; exit $?' sh "$@"`} {
+		m := s.volunteer()
+		tty := m.chatAtTerminal(line)
+		tty.await("exited with 0")
+		if screen := tty.screen(); strings.Contains(screen, sharingQuestion) || node.InUse(m.data) {
+			t.Errorf("after %s: %s", line, screen)
+		}
+	}
+}
+
+func TestWhatIsSavedDuringAChatDecidesWhetherSharingGoesOn(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	for name, value := range map[string]string{"keep-sharing": "0", "private": "true"} {
+		m := s.volunteer()
+		m.run("config", "keep-sharing", "10m")
+		m.t.Cleanup(func() { m.begin("stop").wait() })
+		tty := m.terminalWith(`unset KESTREL_KEEP_SHARING; "$@"`, "run", model)
+		tty.await(">>>")
+		m.run("config", name, value)
+		tty.press("/bye", "Enter")
+		tty.await("exited with 0")
+		if node.InUse(m.data) {
+			t.Errorf("it goes on although %s is %s", name, value)
+		}
+	}
+}

@@ -47,13 +47,23 @@ func useChatter(ctx context.Context, env *environment, shareable bool, use func(
 		return err
 	}
 	slow := func() { env.note("Waiting for the kestrel that is running on this data folder to answer.") }
-	if running, ok := control.FindPatiently(ctx, string(env.dir), slow); ok {
+	useRunning := func(running *control.Client) error {
 		if err := checkRunning(ctx, env, running); err != nil {
 			return err
 		}
 		return use(running)
 	}
+	if running, ok := control.FindPatiently(ctx, string(env.dir), slow); ok {
+		return useRunning(running)
+	}
 	p, _, err := env.openVolunteer(ctx, env.quietLog())
+	if errors.Is(err, node.ErrInUse) {
+		// A kestrel that is starting has the folder's lock before it answers.
+		_, _ = env.reachRunning(ctx)
+		if running, ok := control.Find(ctx, string(env.dir)); ok {
+			return useRunning(running)
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type httpOptions struct {
 	apiKey string
 	// origins lists, with commas, the web sites whose pages may use the chat APIs.
 	origins string
+	// port is nil until the command has first listened. It stays open while the command's nodes restart.
+	port *endpoint.Port
 }
 
 // declareDaemonFlags declares the flags of every command that keeps running. The command serves its owner at usualHTTP by
@@ -42,9 +45,21 @@ func declareDaemonFlags(env *environment, cmd *cobra.Command, usualHTTP string) 
 	flags.StringVar(&env.http.apiKey, "api-key", "", "require this `key` on every request to --http; needed if other machines can reach that address")
 	settings.Declare(flags, "http", "api-key")
 	env.declareJSON(cmd)
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			defer env.http.closePort()
+			return run(cmd, args)
+		}
+	}
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if err := env.http.access().CheckOrigins(); err != nil {
 			env.note("%v.", err)
+		}
+		switch wasExposed, err := settings.HideKey(env.configPath); {
+		case err != nil:
+			env.note("Other users can read the API key in %s, and it cannot be moved: %v.", env.configPath, err)
+		case wasExposed:
+			env.note("Other users could read the API key in %s. It is now among your own settings. Choose a new one with `kestrel config api-key KEY`.", env.configPath)
 		}
 		return env.http.check()
 	}
@@ -74,16 +89,26 @@ func site(page http.Handler, nodes monitor.Nodes) *http.ServeMux {
 	return mux
 }
 
-// listen serves handler at --http. Without that flag it uses the usual address, or any free port if that one is taken.
-func (o *httpOptions) listen(usual string, handler http.Handler) (*endpoint.Server, error) {
+// listen serves handler at --http. Without that flag it uses the usual address, or any free port if that one is taken. A later call
+// uses the same port.
+func (o *httpOptions) listen(usual string, handler http.Handler) (_ *endpoint.Server, err error) {
 	access := o.access()
-	if o.addr != "" {
-		return endpoint.Listen(o.addr, access, handler)
+	if o.port == nil {
+		o.port, err = endpoint.OpenPort(cmp.Or(o.addr, usual), access)
 	}
-	if server, err := endpoint.Listen(usual, access, handler); err == nil {
-		return server, nil
+	if err != nil && o.addr == "" {
+		o.port, err = endpoint.OpenPort(anyPortHTTP, access)
 	}
-	return endpoint.Listen(anyPortHTTP, access, handler)
+	if err != nil {
+		return nil, err
+	}
+	return o.port.Serve(access, handler)
+}
+
+func (o *httpOptions) closePort() {
+	if o.port != nil {
+		_ = o.port.Close() // The command has ended, and has no more use for it.
+	}
 }
 
 // started is what a long-running process prints, with --json, once it is ready.

@@ -98,8 +98,8 @@ func runDonate(ctx context.Context, env *environment) (err error) {
 	env.donation.donor, env.donation.leaving = donor, leaving
 	if leaving {
 		donor.FinishLeaving()
-	} else {
-		node.CancelLeaving(dir)
+	} else if _, err := node.CancelLeaving(dir); err != nil {
+		return err
 	}
 	chatter := p.LazyChatter(ctx)
 	defer closeInto(&err, chatter)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"os"
 	"os/exec"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
@@ -67,9 +69,23 @@ func newLingerCommand(env *environment) *cobra.Command {
 // never asked, nor are machines that upload nothing or whose traffic is metered.
 func agreesToShare(ctx context.Context, env *environment) bool {
 	limits := env.node.limits
-	atTerminal := env.canAsk() && progress.IsTerminal(env.stdout)
-	uploads := !limits.Offline && !limits.Paused && !env.node.private && !node.HoldsPrivateSlices(env.dir.Node(wire.Chatter))
+	// A chat may take hours, and the settings that count are those at its end.
+	saved := env.savedSettings()
+	savedSince := func(name string) bool {
+		_, outranked := env.given[name]
+		return !outranked && saved[name] != env.savedAtStart[name]
+	}
+	turnedOn := func(name string) bool {
+		on, _ := strconv.ParseBool(saved[name])
+		return on && savedSince(name)
+	}
+	atTerminal := env.canAsk() && progress.IsTerminal(env.stdout) && !interrupt.InBackground() && !interrupt.InScript()
+	isPrivate := env.node.private || turnedOn("private") || node.HoldsPrivateSlices(env.dir.Node(wire.Chatter))
+	uploads := !limits.Offline && !turnedOn("offline") && !limits.Paused && !isPrivate
 	if !atTerminal || !uploads || limits.MonthlyCap > 0 || ctx.Err() != nil {
+		return false
+	}
+	if flags := env.cmd.Flags(); savedSince(keepSharingSetting) && settings.Change(flags, flags.Lookup(keepSharingSetting), saved[keepSharingSetting]) != nil {
 		return false
 	}
 	if !env.cmd.Flags().Changed(keepSharingSetting) {

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/httpd"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
+	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
 	"github.com/kestrel-commons/kestrel/internal/httpd/web"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -41,6 +43,7 @@ func awaitInvite(ctx context.Context, env *environment) error {
 		return invite.Root.String(), err
 	}))
 	httpd.MountAPIs(mux, unjoined{})
+	monitor.MountUnready(mux, "this machine has not joined a swarm")
 	server, err := env.http.listen(volunteerHTTP, mux)
 	if err != nil {
 		return err
@@ -50,18 +53,18 @@ func awaitInvite(ctx context.Context, env *environment) error {
 		joining.Lock() // That waits for a request which the server has cancelled.
 	}()
 	joining.Lock()
-	err = env.keepHTTPAddress(server.URL())
-	if err == nil {
-		err = env.report(started{Role: wire.Chatter.String(), URL: server.URL()}, func(w io.Writer) {
-			fmt.Fprintf(w, "This machine has not joined a swarm yet. Open %s and paste an invite or a link there. Ctrl-C stops it.\n", server.URL())
-		})
-	}
+	err = env.report(started{Role: wire.Chatter.String(), URL: server.URL()}, func(w io.Writer) {
+		fmt.Fprintf(w, "This machine has not joined a swarm yet. Open %s and paste an invite or a link there. Ctrl-C stops it.\n", server.URL())
+	})
 	joining.Unlock()
 	hasJoined := func() bool {
 		joining.Lock()
 		defer joining.Unlock()
-		_, err := env.dir.Invite("")
-		return !errors.Is(err, datadir.ErrNotJoined) && !node.InUse(string(env.dir))
+		if _, err := env.dir.Invite(""); errors.Is(err, datadir.ErrNotJoined) {
+			return false
+		}
+		_, _, givesWay := volunteer.FindLingering(ctx, env.dir)
+		return givesWay || !node.InUse(string(env.dir))
 	}
 	for err == nil && !hasJoined() && ctx.Err() == nil {
 		ctxtime.Sleep(ctx, joinPollInterval)

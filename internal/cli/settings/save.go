@@ -1,13 +1,13 @@
 package settings
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -41,8 +41,21 @@ func Save(path string, values map[string]string) error {
 	for line := range strings.Lines(string(text)) {
 		lines = append(lines, strings.TrimSuffix(line, "\n")+"\n")
 	}
+	written := make(map[string]any)
+	for name, value := range values {
+		if value != "" {
+			written[name] = value
+		}
+	}
+	key, changesKey := values[keySetting]
+	isApart := key != "" && durable.IsExposed(filepath.Dir(path))
+	if isApart {
+		if written[keySetting], err = saveApart(path, key); err != nil {
+			return err
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
-		line, err := lineFor(name, values[name])
+		line, err := lineFor(name, written[name])
 		if err != nil {
 			return err
 		}
@@ -58,8 +71,8 @@ func Save(path string, values map[string]string) error {
 	if _, err := toml.Decode(edited, &saved); err != nil {
 		return fmt.Errorf("cannot save the setting without breaking %s, so edit that file yourself: %w", path, err)
 	}
-	for name, value := range values {
-		if cmp.Or[any](saved[name], "") != value {
+	for name := range values {
+		if !reflect.DeepEqual(saved[name], written[name]) {
 			return fmt.Errorf("cannot tell which line of %s sets %s, so edit that file yourself", path, name)
 		}
 	}
@@ -67,14 +80,20 @@ func Save(path string, values map[string]string) error {
 	if info, err := os.Stat(path); err == nil {
 		perm = info.Mode().Perm()
 	}
-	return durable.WriteFile(path, []byte(edited), perm)
+	if key != "" {
+		perm &^= 0o007
+	}
+	if err := durable.WriteFile(path, []byte(edited), perm); err != nil || !changesKey || isApart {
+		return err
+	}
+	return forgetApart(path)
 }
 
-func lineFor(name, value string) (string, error) {
-	if value == "" {
+func lineFor(name string, value any) (string, error) {
+	if value == nil {
 		return "", nil
 	}
-	line, err := toml.Marshal(map[string]string{name: value})
+	line, err := toml.Marshal(map[string]any{name: value})
 	return string(line), err
 }
 

@@ -125,23 +125,26 @@ func FromEnvironment(flags *pflag.FlagSet) error {
 // file, so it may have keys that flags lacks. A key is an error only if known returns false for it. A bad key does not keep
 // the others from being set.
 func FromFile(flags *pflag.FlagSet, path string, known func(key string) bool) error {
-	var values map[string]any
-	if _, err := toml.DecodeFile(path, &values); errors.Is(err, fs.ErrNotExist) {
+	values, err := decode(path)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	var errs []error
 	for _, key := range slices.Sorted(maps.Keys(values)) {
-		_, isList := values[key].([]any)
+		value, err := resolved(path, key, values[key])
+		_, isList := value.([]any)
 		switch flag := flags.Lookup(key); {
 		case !known(key):
 			errs = append(errs, fmt.Errorf("%s: there is no setting %q", path, key))
 		case !IsSetting(flag) || flag.Changed:
+		case err != nil:
+			errs = append(errs, fmt.Errorf("%s: %w", path, err))
 		case isList:
 			errs = append(errs, fmt.Errorf("%s: %s takes one value, not a list", path, key))
 		default:
-			if err := flags.Set(key, fmt.Sprint(values[key])); err != nil {
+			if err := flags.Set(key, fmt.Sprint(value)); err != nil {
 				errs = append(errs, fmt.Errorf("%s: %w", path, err))
 			}
 		}
@@ -151,11 +154,20 @@ func FromFile(flags *pflag.FlagSet, path string, known func(key string) bool) er
 
 // Saved returns the value that the file at path has for a setting. It returns "" if there is none, or if the file cannot be read.
 func Saved(path, name string) string {
-	var values map[string]any
-	if _, err := toml.DecodeFile(path, &values); err != nil || values[name] == nil {
+	values, err := decode(path)
+	if err != nil || values[name] == nil {
 		return ""
 	}
-	return fmt.Sprint(values[name])
+	// A key that cannot be read is still set, so that it can be unset.
+	if value, err := resolved(path, name, values[name]); err == nil {
+		return fmt.Sprint(value)
+	}
+	return keptApart
+}
+
+func decode(path string) (values map[string]any, _ error) {
+	_, err := toml.DecodeFile(path, &values)
+	return values, err
 }
 
 // Change gives one of a running command's flags a new value. An empty value means the one that the command would start with

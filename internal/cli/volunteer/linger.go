@@ -2,17 +2,24 @@ package volunteer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 )
 
 // LingerCommand is the command of a process that only goes on uploading after a chat. Nobody has to stop one by hand:
 // it ends when its time is up, when another command needs the data folder, or when a setting changes that needs a restart.
 const LingerCommand = "linger"
+
+// successorPoll is how often a command that is ending a LingerCommand looks for another process in its place.
+const successorPoll = 200 * time.Millisecond
+
+var errSucceeded = errors.New("another kestrel has taken the data folder over")
 
 // StartLingering starts a LingerCommand apart from the terminal, and waits until it answers, so that the next command finds it.
 func StartLingering(ctx context.Context, dir datadir.Dir, cmd *exec.Cmd) error {
@@ -55,5 +62,20 @@ func EndLingering(ctx context.Context, dir datadir.Dir) (found bool, _ error) {
 	if !found {
 		return false, nil
 	}
-	return true, StopOther(ctx, dir, running)
+	// Another command may be ending it too, and take the folder first.
+	waiting, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for ctxtime.Sleep(waiting, successorPoll) {
+			if next, found := control.FindProcess(waiting, string(dir)); found {
+				if status, err := next.Status(waiting); err == nil && status.Command != LingerCommand {
+					stop(errSucceeded)
+				}
+			}
+		}
+	}()
+	if err := StopOther(waiting, dir, running); !errors.Is(context.Cause(waiting), errSucceeded) {
+		return true, err
+	}
+	return true, nil
 }

@@ -29,6 +29,8 @@ var errStopping = errors.New("this kestrel is shutting down")
 type Server struct {
 	http *http.Server
 	url  string
+	// listener is closed by Close itself, since the HTTP server may not have begun to use it yet.
+	listener net.Listener
 	// stop cancels the requests in progress.
 	stop context.CancelCauseFunc
 	// grace is how long Close lets them take to tell their clients.
@@ -52,24 +54,11 @@ func Resolve(addr string, access Access) (*net.TCPAddr, error) {
 // Listen serves handler at addr until Close, to the clients that access allows. Like Resolve, it fails if addr is beyond
 // loopback and there is no key.
 func Listen(addr string, access Access, handler http.Handler) (*Server, error) {
-	resolved, err := Resolve(addr, access)
+	port, err := OpenPort(addr, access)
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.ListenTCP("tcp", resolved)
-	if err != nil {
-		return nil, err
-	}
-	// The server sets no timeout on a whole request, because a chat can take hours.
-	cutting := new(atomic.Bool)
-	unproven := new(strangers)
-	server := serve(resettingListener{listener, cutting}, &http.Server{
-		Handler: newGuard(access, unproven.welcome(handler)), ConnContext: unproven.accept, ConnState: unproven.noteState,
-		ReadHeaderTimeout: readTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
-	})
-	server.grace = closeGrace
-	server.cutting = cutting
-	return server, nil
+	return port.serve(access, handler, port.Close), nil
 }
 
 // ListenPublic serves handler at addr to anyone, until Close. It bounds the connections that
@@ -96,7 +85,7 @@ func serve(listener net.Listener, server *http.Server) *Server {
 	ctx, stop := context.WithCancelCause(context.Background())
 	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	go server.Serve(listener) //nolint:errcheck // Serve retries temporary errors, so it returns only on Close.
-	return &Server{http: server, url: "http://" + bound.String(), stop: stop}
+	return &Server{http: server, listener: listener, url: "http://" + bound.String(), stop: stop}
 }
 
 // URL returns the address at which programs on this machine reach the server, without a final slash.
@@ -107,6 +96,7 @@ func (s *Server) Close() error {
 	s.stop(errStopping)
 	ctx, cancel := context.WithTimeout(context.Background(), s.grace)
 	defer cancel()
+	defer s.listener.Close()
 	if s.http.Shutdown(ctx) == nil {
 		return nil
 	}

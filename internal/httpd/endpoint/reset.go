@@ -12,7 +12,11 @@ type resettingListener struct {
 	*net.TCPListener
 	// cutting means that the server is closing connections whose responses have not ended.
 	cutting *atomic.Bool
+	// stopAccepting ends any Accept, and may leave the port open.
+	stopAccepting func() error
 }
+
+func (l resettingListener) Close() error { return l.stopAccepting() }
 
 func (l resettingListener) Accept() (net.Conn, error) {
 	conn, err := l.AcceptTCP()

@@ -4,13 +4,17 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"time"
 )
+
+// yieldTime is how long a new chat waits while HoldChats does, so that chats which always overlap can still be held.
+const yieldTime = 2 * time.Second
 
 // A chatGate knows which chats are in progress, and can make new ones wait. The zero value is open.
 type chatGate struct {
 	mu sync.Mutex
-	// chats and holds each have a channel for every one in progress, which is closed at its end.
-	chats, holds map[chan struct{}]bool
+	// chats, holds and waits for a hold each have a channel for every one in progress, which is closed at its end.
+	chats, holds, waits map[chan struct{}]bool
 }
 
 // begin adds to one of the gate's sets. The caller must hold g.mu, but not when it calls end.
@@ -47,6 +51,11 @@ func (g *chatGate) await(ctx context.Context, set map[chan struct{}]bool) error 
 func (g *chatGate) enter(ctx context.Context) (leave func(), _ error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if len(g.waits) > 0 {
+		briefly, cancel := context.WithTimeout(ctx, yieldTime)
+		_ = g.await(briefly, g.waits) // The chat goes on either way, and notices the end of ctx by itself.
+		cancel()
+	}
 	for len(g.holds) > 0 {
 		if err := g.await(ctx, g.holds); err != nil {
 			return nil, err
@@ -55,21 +64,17 @@ func (g *chatGate) enter(ctx context.Context) (leave func(), _ error) {
 	return g.begin(&g.chats), nil
 }
 
-// HoldChats waits until no chat is in progress, and has new ones wait until release is called. It admits others until the present
-// ones have ended, so that one long reply holds up nobody.
+// HoldChats waits until no chat is in progress, and has new ones wait until release is called. Until that moment it delays each by
+// at most yieldTime, so that one long reply holds up nobody.
 func (c *Chatter) HoldChats(ctx context.Context) (release func(), err error) {
 	g := &c.gate
 	g.mu.Lock()
-	if err := g.await(ctx, g.chats); err != nil {
-		g.mu.Unlock()
-		return nil, err
+	defer g.begin(&g.waits)()
+	defer g.mu.Unlock()
+	for len(g.chats) > 0 {
+		if err := g.await(ctx, g.chats); err != nil {
+			return nil, err
+		}
 	}
-	release = g.begin(&g.holds)
-	err = g.await(ctx, g.chats)
-	g.mu.Unlock()
-	if err != nil {
-		release()
-		return nil, err
-	}
-	return release, nil
+	return g.begin(&g.holds), nil
 }

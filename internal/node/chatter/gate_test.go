@@ -46,3 +46,21 @@ func TestChatsThatAlwaysOverlapCanBeHeld(t *testing.T) {
 		}
 	})
 }
+
+func TestAWaitingHoldKeepsNoChatBehindALongOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c Chatter
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		first, _ := c.gate.enter(ctx)
+		go func() { _, _ = c.HoldChats(ctx) }()
+		synctest.Wait()
+		long, _ := c.gate.enter(ctx)
+		defer long()
+		first()
+		synctest.Wait()
+		if _, err := c.gate.enter(ctx); err != nil {
+			t.Errorf("a short chat waited for the long one: %v", err)
+		}
+	})
+}
