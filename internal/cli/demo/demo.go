@@ -236,6 +236,9 @@ func (s *Swarm) Close() {
 		_ = p.Kill() // Kill fails if the process has already died, which is fine.
 	}
 	s.exits.Wait()
+	for _, name := range append(nodeNames(), modelFolder) {
+		listLeftovers(s.dir(name))
+	}
 	s.tether.Close()
 	s.tetherEnd.Close()
 	s.lock.Close()

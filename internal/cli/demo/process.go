@@ -38,13 +38,13 @@ func (s *Swarm) claim(name string) error {
 	return os.WriteFile(filepath.Join(s.dir(name), markFile), nil, 0o600)
 }
 
-// forget deletes a folder that an earlier demo made. It returns an error if the folder exists but was not made by a demo.
+// forget deletes a folder that an earlier demo made. It returns an error if the folder exists, and has anything that no demo made.
 func (s *Swarm) forget(name string) error {
 	if _, err := os.Lstat(s.dir(name)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if _, err := os.Stat(filepath.Join(s.dir(name), markFile)); err != nil {
-		return fmt.Errorf("%s already exists, and the demo will not overwrite it; give --dir an empty folder", s.dir(name))
+	if err := checkOnlyLeftovers(s.dir(name)); err != nil {
+		return err
 	}
 	return os.RemoveAll(s.dir(name))
 }
