@@ -2,11 +2,13 @@ package limits
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -80,15 +82,28 @@ func (l *ledger) add(now time.Time, sentBytes, receivedBytes int64) {
 	l.Bytes += sentBytes + receivedBytes
 }
 
-// sumLedgers adds up the counts in some files as they stand now. It skips a file that cannot be read, which stops the
-// traffic of the process that owns it.
-func sumLedgers(paths []string, now time.Time) (sum ledger) {
+// sumLedgers adds up the counts in some files as they stand now. An error means that the sum lacks one of them.
+func sumLedgers(paths []string, now time.Time) (sum ledger, unread error) {
 	for _, path := range paths {
-		book, _ := readLedger(path)
+		book, err := readLedger(path)
+		unread = cmp.Or(unread, err)
 		book.add(now, 0, 0)
 		sum.include(book)
 	}
-	return sum
+	return sum, unread
+}
+
+// isPassing reports whether an error only means that no file can be opened just now.
+func isPassing(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
+// unreadReason returns the reason to stop all traffic if some count under a monthly cap cannot be read, or else "".
+func (l Limits) unreadReason(err error) string {
+	if l.MonthlyCap == 0 || err == nil || isPassing(err) {
+		return ""
+	}
+	return fmt.Sprintf("Kestrel has stopped all traffic, because it %v", err)
 }
 
 func (l *ledger) include(other ledger) {

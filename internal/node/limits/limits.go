@@ -107,17 +107,21 @@ type Enforcer struct {
 	otherLedgers []string
 	// unreadable is why the count could not be read under a monthly cap, or nil. The file is then left for its owner to delete.
 	unreadable error
-	// saved is the ledger as it is on the disk. Only Open, run and Close use it.
-	saved ledger
+	// store writes a ledger to its file.
+	store func(*ledger, string) error
 
-	mu      sync.Mutex
+	mu sync.Mutex
+	// saved is the ledger as it is on the disk.
+	saved   ledger
 	limits  Limits
 	ledger  ledger
 	members []member
 	// othersBytes is this month's traffic in otherLedgers. It is read only while there is a monthly cap.
 	othersBytes int64
-	up, down    sharedCap
-	upOverhead  overheadShare
+	// othersUnread is why othersBytes may be too low, or nil.
+	othersUnread error
+	up, down     sharedCap
+	upOverhead   overheadShare
 	// saveFailed means that the last attempt to save the ledger failed.
 	saveFailed bool
 	// reason says why the nodes are paused, or is empty if they are not.
@@ -134,7 +138,7 @@ func Open(ledgerPath string, l Limits, log *slog.Logger, otherLedgers ...string)
 		err = nil // Counting from zero again can exceed no cap.
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	e := &Enforcer{path: ledgerPath, otherLedgers: otherLedgers, log: log, stop: stop, saved: book, limits: l, ledger: book, unreadable: err}
+	e := &Enforcer{path: ledgerPath, otherLedgers: otherLedgers, log: log, stop: stop, store: (*ledger).save, saved: book, limits: l, ledger: book, unreadable: err}
 	e.up = newSharedCap("up", ledgerPath, otherLedgers, book.SentBytes)
 	e.down = newSharedCap("down", ledgerPath, otherLedgers, book.ReceivedBytes)
 	if l.MonthlyCap > 0 {
@@ -157,7 +161,15 @@ func (e *Enforcer) Close() {
 	e.save()
 }
 
+// run checks the limits until ctx ends. Another goroutine saves the count, so that a slow disk lifts no limit.
 func (e *Enforcer) run(ctx context.Context) {
+	due := make(chan struct{}, 1)
+	defer close(due)
+	e.running.Go(func() {
+		for range due {
+			e.save()
+		}
+	})
 	checks := time.Tick(checkEvery)
 	saves := time.Tick(saveEvery)
 	for {
@@ -165,11 +177,14 @@ func (e *Enforcer) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-saves:
-			e.save()
 		case <-checks:
-			if changed := e.check(); changed || e.mustSave() {
-				e.save()
+			if changed := e.check(); !changed && !e.mustSave() {
+				continue
 			}
+		}
+		select {
+		case due <- struct{}{}:
+		default:
 		}
 	}
 }
@@ -253,7 +268,10 @@ func (e *Enforcer) check() (changed bool) {
 	now := time.Now()
 	e.ledger.add(now, 0, 0)
 	if e.limits.MonthlyCap > 0 {
-		e.othersBytes = sumLedgers(e.otherLedgers, now).Bytes
+		if others, err := sumLedgers(e.otherLedgers, now); !isPassing(err) {
+			e.othersBytes = others.Bytes
+			e.othersUnread = err
+		}
 	}
 	for i := range e.members {
 		m := &e.members[i]
@@ -293,7 +311,7 @@ func (e *Enforcer) uncountedReason() string {
 		return fmt.Sprintf("Kestrel has stopped all traffic until its next start, because it %v", e.unreadable)
 	}
 	if e.limits.MonthlyCap == 0 || !e.saveFailed {
-		return ""
+		return e.limits.unreadReason(e.othersUnread)
 	}
 	return fmt.Sprintf("Kestrel cannot save its count for monthly-cap in %s, and has stopped all traffic until it can; "+
 		"there may be no room on this disk", filepath.Dir(e.path))
@@ -321,7 +339,7 @@ func (e *Enforcer) write(book ledger) {
 	if e.unreadable != nil {
 		return
 	}
-	err := book.save(e.path)
+	err := e.store(&book, e.path)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if err == nil {
@@ -354,10 +372,13 @@ func (e *Enforcer) Status() Status {
 func ReadStatus(ledgerPath string, l Limits, otherLedgers ...string) (Status, error) {
 	book, err := readLedger(ledgerPath)
 	book.add(time.Now(), 0, 0)
-	return l.status(book, otherLedgers, time.Now()), err
+	status := l.status(book, otherLedgers, time.Now())
+	status.Paused = cmp.Or(status.Paused, l.unreadReason(err))
+	return status, err
 }
 
 func (l Limits) status(book ledger, otherLedgers []string, now time.Time) Status {
-	book.include(sumLedgers(otherLedgers, now))
-	return Status{book.Totals, book.Bytes, int64(l.MonthlyCap), l.pauseReason(now, book.Bytes)}
+	others, err := sumLedgers(otherLedgers, now)
+	book.include(others)
+	return Status{book.Totals, book.Bytes, int64(l.MonthlyCap), cmp.Or(l.pauseReason(now, book.Bytes), l.unreadReason(err))}
 }

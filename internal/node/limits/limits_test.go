@@ -190,3 +190,50 @@ func TestAGarbledCountStopsTrafficButNoCommand(t *testing.T) {
 		}
 	})
 }
+
+func TestAnyGarbledCountStopsTrafficUnderACap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		own, garbled := filepath.Join(dir, "own.json"), filepath.Join(dir, "other.json")
+		if err := os.WriteFile(garbled, []byte("{"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		for _, l := range []Limits{{}, {MonthlyCap: 100}} {
+			asOwn, _ := ReadStatus(garbled, l)
+			asOther, _ := ReadStatus(own, l, garbled)
+			if capped := l.MonthlyCap > 0; (asOwn.Paused != "") != capped || (asOther.Paused != "") != capped {
+				t.Errorf("with a cap of %v a command is told %q and %q", l.MonthlyCap, asOwn.Paused, asOther.Paused)
+			}
+		}
+		e := Open(own, Limits{MonthlyCap: 100}, slog.New(slog.DiscardHandler), garbled)
+		defer e.Close()
+		var s sender
+		e.Add(&s, wire.Donor)
+		if !s.paused.Load() {
+			t.Error("a node goes on beside another process's garbled count")
+		}
+		os.Remove(garbled)
+		time.Sleep(2 * checkEvery)
+		if s.paused.Load() {
+			t.Error("the node is still paused after the file has gone")
+		}
+	})
+}
+
+func TestACapHoldsWhileItsCountIsBeingSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := Open(filepath.Join(t.TempDir(), "traffic.json"), Limits{MonthlyCap: 100}, slog.New(slog.DiscardHandler))
+		defer e.Close()
+		e.mu.Lock()
+		e.store = func(*ledger, string) error { time.Sleep(time.Hour); return nil }
+		e.mu.Unlock()
+		var s sender
+		e.Add(&s, wire.Donor)
+		for time.Sleep(checkEvery / 2); !s.paused.Load(); time.Sleep(checkEvery) {
+			s.sent.Add(1)
+		}
+		if sent := s.sent.Load(); sent != 100 {
+			t.Errorf("%d bytes were sent", sent)
+		}
+	})
+}
