@@ -26,9 +26,16 @@ func (h *Host) FindNearby(cfg lan.Config) {
 func (h *Host) Nearby() *lan.Members { return &h.nearby.Members }
 
 // OnLAN reports whether a connection is with a member on this machine's own LAN, so that its bytes cost the owner nothing.
-// One over UDP never is, because QUIC would follow the peer out to the Internet.
+// One over UDP never is, because QUIC would follow the peer out to the Internet. A peer that may be such a member is asked.
 func (h *Host) OnLAN(c Conn) bool {
-	return !c.OverUDP() && c.Path() != Relayed && h.nearby.OnLink(c.Remote(), c.From().Addr())
+	if c.Path() == Relayed {
+		return false
+	}
+	isKnown := h.nearby.OnLink(c.Remote(), c.From().Addr())
+	if !isKnown {
+		h.nearby.Ask(c.From().Addr())
+	}
+	return isKnown && !c.OverUDP()
 }
 
 // identify returns the id of the node that accepts connections at an address. The handshake ends before this node has said who it is.

@@ -34,6 +34,8 @@ type countedConn struct {
 	net.Conn
 	counts  *overhead
 	closing sync.Once
+	// unanswered means that nothing has been read since the last write.
+	unanswered atomic.Bool
 	// cancelReset stops waiting for a halt at which to reset the connection.
 	cancelReset func() bool
 }
@@ -41,10 +43,14 @@ type countedConn struct {
 func (c *countedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.counts.receivedBytes.Add(int64(n))
+	if n > 0 {
+		c.unanswered.Store(false)
+	}
 	return n, err
 }
 
 func (c *countedConn) Write(p []byte) (int, error) {
+	c.unanswered.Store(true)
 	n, err := c.Conn.Write(p)
 	c.counts.sentBytes.Add(int64(n))
 	return n, err
@@ -54,5 +60,9 @@ func (c *countedConn) Write(p []byte) (int, error) {
 func (c *countedConn) Close() error {
 	c.closing.Do(func() { c.counts.receivedBytes.Add(unreadBytes(c.Conn)) })
 	c.cancelReset()
+	// After an ordinary close, the system would go on repeating a request to a silent server, even in a later pause.
+	if tcp, ok := c.Conn.(*net.TCPConn); ok && c.unanswered.Load() {
+		_ = tcp.SetLinger(0) // That fails only if the connection is closed already.
+	}
 	return c.Conn.Close()
 }

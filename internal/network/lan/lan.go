@@ -2,6 +2,7 @@
 //
 //	a node that starts, or changes its network    multicasts a query, three times
 //	each member that hears a query                sends a notice back to its sender
+//	a node that connects to a silent neighbour    sends it a query, six times
 //	every member, every 30 s                      multicasts a notice, and sends a query to each named host
 //
 // All of those are sealed announcements (announcement.go). A member is dialled only at the IP address that its
@@ -97,6 +98,7 @@ type search struct {
 	ctx    context.Context
 	end    context.CancelFunc
 	tasks  sync.WaitGroup
+	asking asking
 }
 
 func (s *search) run() {
@@ -147,6 +149,7 @@ func (s *search) join(l link) error {
 		return err
 	}
 	s.receive(speaker, s.hear)
+	s.tasks.Go(func() { s.keepAsking(speaker, l) })
 	s.tasks.Go(func() {
 		s.repeat(func(round int) {
 			why := notice
