@@ -87,6 +87,10 @@ func (t *Tracker) status() wire.Status {
 			status.DiskBytes += min(p.DiskBytes, maxBelievedBytes)
 			status.FreeBytes += min(p.FreeBytes, maxBelievedBytes)
 			status.RetiredBytes += min(p.ObsoleteBytes, p.FreeBytes, maxBelievedBytes)
+			if p.OnlyNamed {
+				status.ChosenDiskBytes += min(p.DiskBytes, maxBelievedBytes)
+				status.ChosenFreeBytes += min(p.FreeBytes, maxBelievedBytes)
+			}
 		}
 	}
 	for role, counts := range census {

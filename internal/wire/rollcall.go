@@ -30,7 +30,7 @@ type RollCall struct {
 	DiskBytes, FreeBytes int64
 	// Unwanted lists the models of which the sender's owner wants no copies.
 	Unwanted []manifest.ModelID
-	// HasTracker means that a tracker answers the sender, which then offers no room.
+	// HasTracker means that a tracker gives orders to the sender, which then offers no room.
 	HasTracker bool
 	// InInvites means that the sender's owner lets its address go into invites.
 	InInvites bool

@@ -52,6 +52,9 @@ type Status struct {
 	FreeBytes int64 `json:"free_bytes"`
 	// RetiredBytes is the part of FreeBytes that withdrawn and replaced versions fill. Donors free it only on a proof, or a discard.
 	RetiredBytes int64 `json:"retired_bytes"`
+	// ChosenDiskBytes and ChosenFreeBytes are the parts of DiskBytes and FreeBytes on donors that take only the models that they name.
+	ChosenDiskBytes int64 `json:"chosen_disk_bytes,omitzero"`
+	ChosenFreeBytes int64 `json:"chosen_free_bytes,omitzero"`
 	// Lack is the disk space that donors still need to add. It is zero until the tracker is Ready.
 	Lack Lack `json:"lack"`
 
@@ -232,6 +235,11 @@ func (m *Status) fields(c *codec) {
 		return
 	}
 	number(c, &m.RetiredBytes)
+	if c.ended() {
+		return
+	}
+	number(c, &m.ChosenDiskBytes)
+	number(c, &m.ChosenFreeBytes)
 }
 
 func (c *codec) modelStatus(m *ModelStatus) {

@@ -52,6 +52,8 @@ type Peer struct {
 	byModel map[*Model]*inventory
 	// Unwanted lists, in ascending order, the index's models of which a donor takes no copies.
 	Unwanted []manifest.ModelID
+	// OnlyNamed means that it takes only the models that its owner has named.
+	OnlyNamed bool
 
 	tasks []*Task
 	// pace measures how many tasks a second the peer finishes.
@@ -119,8 +121,8 @@ func (p *Peer) Active() bool { return p.Role == wire.Donor && p.Standing == wire
 func (p *Peer) OnProbation() bool { return p.probation }
 
 // Delivered reports whether p, a new donor on probation, says that it has fetched the slice that it was
-// given as a test.
-func (p *Peer) Delivered() bool { return p.delivered }
+// given as a test. One that has since been left with nothing to audit, as by a replacement, needs another test.
+func (p *Peer) Delivered() bool { return p.delivered && p.Claims() > 0 }
 
 // Reported returns when p's last report came.
 func (p *Peer) Reported() time.Time { return p.reported }

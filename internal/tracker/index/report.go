@@ -17,6 +17,7 @@ func (x *Index) Report(p *Peer, r *wire.Report, now time.Time) {
 	x.setUplink(p, r.UpBytesPerS)
 	p.Vitals = r.Vitals
 	p.Unwanted = ModelsAmong(x, r.Unwanted)
+	p.OnlyNamed = slices.Contains(r.Unwanted, wire.LaterModels)
 	p.quiet = false
 	p.reported = now
 	x.recount(p)

@@ -19,7 +19,7 @@ func (r *round) noteBare(s *index.Slice) {
 // measureRoom adds up the room that repairs could use, without the ends of disks that no slice would fit in.
 func (r *round) measureRoom() {
 	for _, t := range r.takers.roomy {
-		if !choosy(t.Peer) {
+		if !r.scope.choosy(t.Peer) {
 			r.spareBytes += max(t.roomBytes-t.ObsoleteBytes-r.catalog.sliceBytes(), 0)
 		}
 	}

@@ -93,7 +93,7 @@ func (r *round) mayStrandRoom(roomBytes func(*index.Peer) int64) bool {
 	var rooms []int64
 	byNetwork := make(map[netip.Prefix]int64)
 	for _, t := range r.takers.all {
-		if choosy(t.Peer) {
+		if r.scope.choosy(t.Peer) {
 			continue
 		}
 		sureBytes := max(min(t.roomBytes-t.ObsoleteBytes, roomBytes(t.Peer))-r.largestMissingBytes, 0)
@@ -134,7 +134,9 @@ func (r *round) bookingsFor(s *index.Slice) *bookings {
 			b.disks = append(b.disks, d)
 		}
 	}
-	needy := slices.DeleteFunc(belowFloor(r.x), func(s *index.Slice) bool { return r.claimOf(s) != kind || !r.x.HasSource(s) })
+	needy := slices.DeleteFunc(belowFloor(r.x), func(s *index.Slice) bool {
+		return r.claimOf(s) != kind || !r.x.HasSource(s) || !r.scope.has(s.Ref().Model)
+	})
 	if len(needy) > maxBookedSlices {
 		return b
 	}

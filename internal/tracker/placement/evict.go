@@ -66,7 +66,7 @@ func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
 	return r.mayRelay && anyWay()
 }
 
-// evictBesidePinned is like evictAnySurplus, but guesses that a holder of a whole model is a mirror or an importer, whose copies outrank
+// evictBesidePinned is like evictAnySurplus, but guesses which holders call their copies pinned, so that those outrank
 // all others. A wrong guess costs a refusal, since the donor asks the witnesses themselves. No guess may make room for a copy that
 // is to be moved off such a holder, or the two would undo each other for ever.
 func (r *round) evictBesidePinned(class wire.Class, suits func(*taker) bool) bool {
@@ -74,6 +74,9 @@ func (r *round) evictBesidePinned(class wire.Class, suits func(*taker) bool) boo
 	defer func() { r.guessesPinned = false }()
 	return r.evictAnySurplus(class, func(t *taker) bool { return r.now.Sub(t.EvictionFailedAt()) >= evictionDoubt && suits(t) })
 }
+
+// seemsPinned reports whether p may be a mirror or an importer of the model of s, or keeps only chosen models.
+func seemsPinned(p *index.Peer, s *index.Slice) bool { return p.HoldsModelOf(s) || len(p.Unwanted) > 0 }
 
 // mayEvict reports whether t can be ordered to delete a copy now.
 func (t *taker) mayEvict(class wire.Class) bool { return t.slots[lane(class)] > 0 && !t.evictionRests }
@@ -183,11 +186,11 @@ func (r *round) evictFrom(t *taker, class wire.Class, how restriction) bool {
 // evictToShift handles the case where every disk is full, and only donors that cannot take s have surplus copies. It
 // frees space on one of those, so that a copy of another slice can then be moved there from a donor that could take s.
 func (r *round) evictToShift(s *index.Slice, class wire.Class) bool {
-	hasRoom := func(t taker) bool { return t.roomBytes >= s.Bytes() }
+	hasRoom := func(t taker) bool { return t.roomBytes >= s.Bytes() && !r.scope.choosy(t.Peer) }
 	if slices.ContainsFunc(r.takers.all, hasRoom) || !r.couldClearFor(s) {
 		return false
 	}
-	return r.evictAnySurplus(class, func(*taker) bool { return true })
+	return r.evictAnySurplus(class, func(t *taker) bool { return t.roomBytes < s.Bytes() })
 }
 
 func (r *round) listSurplus() {
@@ -280,7 +283,7 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 		movable := r.pool.Copies(other) >= copies && !r.pool.Busy(other)
 		canMove := movable && roomy.fits(other, v) && mayHold(r.pool, roomy.Peer, other)
 		// If the full donor refused again, evictBesidePinned could take the new copy back, and so on for ever.
-		mayBeUndone := !full.EvictionFailedAt().IsZero() && slices.ContainsFunc(other.Donors(), func(p *index.Peer) bool { return p.HoldsModelOf(other) })
+		mayBeUndone := !full.EvictionFailedAt().IsZero() && slices.ContainsFunc(other.Donors(), func(p *index.Peer) bool { return seemsPinned(p, other) })
 		if !canMove || mayBeUndone {
 			continue
 		}
@@ -309,8 +312,8 @@ func (r *round) witnessesFor(s *index.Slice, holders []*index.Peer, p *index.Pee
 		if !w.Counted() || !reachable {
 			continue
 		}
-		seemsPinned := r.guessesPinned && w != p && w.HoldsModelOf(s)
-		if !belowAll && !seemsPinned && !wire.Outranks(hash, w.ID, p.ID) {
+		pinned := r.guessesPinned && w != p && seemsPinned(w, s)
+		if !belowAll && !pinned && !wire.Outranks(hash, w.ID, p.ID) {
 			continue
 		}
 		neighbours := 0

@@ -145,11 +145,23 @@ func unplaceableBytes(x *index.Index, short []*index.Slice, roomBytes func(*inde
 // replaces keeps one copy. Slices that two models share are counted twice.
 func LackFor(status *wire.Status, modelBytes int64, replaces string) int64 {
 	roomBytes := roomBeside(status, wire.Floor, replaces)
+	isReplaced := func(m wire.ModelStatus) bool { return m.Name == replaces || StagedName(m.Name) == replaces }
+	if status.ChosenDiskBytes > 0 && !slices.ContainsFunc(status.Models, isReplaced) {
+		roomBytes = min(roomBytes, roomForNewName(status))
+	}
 	anotherStays := slices.ContainsFunc(status.Models, func(m wire.ModelStatus) bool { return m.Name != replaces })
 	if status.KeepsSurplus && anotherStays {
 		roomBytes -= wire.ReserveBytes(status.DiskBytes)
 	}
 	return max(wire.Floor*modelBytes-roomBytes, 0)
+}
+
+// roomForNewName returns the most room that a model under a new name could get, from the donors that take any model.
+func roomForNewName(status *wire.Status) int64 {
+	if status.KeepsSurplus {
+		return status.FreeBytes - status.ChosenFreeBytes
+	}
+	return status.DiskBytes - status.ChosenDiskBytes
 }
 
 // RestartLackFor is like LackFor, for the disk that lets a death be repaired after any number of restarts. Where nothing is evicted,

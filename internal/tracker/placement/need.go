@@ -29,8 +29,14 @@ func (r *round) survey() {
 	r.anyInUse = slices.ContainsFunc(r.x.Models(), func(m *index.Model) bool { return len(m.Slices) > 0 && m.Slices[0].InUse(r.now) })
 	r.surveyReleased()
 	for _, m := range r.x.Models() {
+		inScope := r.scope.has(m.Layout.ID())
+		missingBefore := r.missingBytes
 		for i := range m.Slices {
 			s := &m.Slices[i]
+			r.noteSurplus(s)
+			if !inScope {
+				continue
+			}
 			if r.lostCopy(s) {
 				s.AbandonExtras()
 				r.noteBare(s)
@@ -40,16 +46,18 @@ func (r *round) survey() {
 				s.DistrustForeign()
 			}
 			r.noteMissing(s)
-			r.noteSurplus(s)
 			r.noteNew(s)
 			if priority, wanted := r.priority(s); wanted {
 				r.needs[priority] = append(r.needs[priority], s)
 			}
 		}
+		if r.missingBytes > missingBefore {
+			r.belowFloor[m.Layout.ID()] = true
+		}
 	}
 	for _, p := range r.x.Donors() {
-		if r.pool.Has(p) {
-			if !choosy(p) {
+		if r.pool.Has(p) && r.scope.admits(p) {
+			if !r.scope.choosy(p) {
 				diskBytes += min(p.DiskBytes-max(reserveBytes(p), p.ObsoleteBytes), r.catalog.distinctBytes)
 			}
 			floorBytes += min(p.DiskBytes-reserveBytes(p), r.catalog.distinctBytes)
@@ -109,7 +117,7 @@ func (r *round) priority(s *index.Slice) (priority int, wanted bool) {
 	if level == 0 && r.lostCopy(s) {
 		grade = heats - 1 // A slice that has lost all its copies must not queue for the seed behind a whole new model.
 	}
-	return heats*level + heats - 1 - grade, wanted && copies < r.takers.pooled
+	return heats*level + heats - 1 - grade, wanted && anyCouldTake(r, s)
 }
 
 func (p Policy) level(s *index.Slice, copies int) int {

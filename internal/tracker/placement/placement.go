@@ -116,7 +116,10 @@ type round struct {
 	x   *index.Index
 	now time.Time
 
-	pool *index.Pool
+	pool  *index.Pool
+	scope scope
+	// missed holds the models of which some slice has found no donor, and belowFloor those that lack a promised copy.
+	missed, belowFloor map[manifest.ModelID]bool
 	// floor is the number of copies of each slice that the pool must keep.
 	floor  int
 	budget *budget
@@ -197,18 +200,20 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 	p.Policy.keepReserve(x)
 	x.TrustsDonors = !p.Policy.KeepsSurplus
 	p.foreign.forget(now)
-	counted := p.newRound(x, x.Counted(), now)
+	counted := p.newRound(x, x.Counted(), now, nil)
 	counted.floor = wire.Floor
 	counted.budget = &p.countedBudget
 	counted.orderCopies()
 	counted.orderTrials()
+	orderForChoosy(counted)
 	p.foreign.surveyed = now
 
 	// The donors that the operator has not enrolled keep none of the promised copies, so all their copies are
 	// extras. They are planned second, and use only the seed's capacity that the counted donors leave.
-	uncounted := p.newRound(x, x.Uncounted(), now)
+	uncounted := p.newRound(x, x.Uncounted(), now, nil)
 	uncounted.budget = &p.uncountedBudget
 	uncounted.orderCopies()
+	orderForChoosy(uncounted)
 
 	orders = slices.Concat(counted.orders, uncounted.orders, p.rescue(x, now))
 	followed := len(counted.takers.all)+len(uncounted.takers.all) > 0
@@ -217,9 +222,11 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 	return orders, followed && idle && !waiting && len(orders) == 0
 }
 
-func (p *Planner) newRound(x *index.Index, pool *index.Pool, now time.Time) *round {
+func (p *Planner) newRound(x *index.Index, pool *index.Pool, now time.Time, setAside map[manifest.ModelID]bool) *round {
+	sc := newScope(x, pool, setAside)
 	return &round{
-		Planner: p, x: x, pool: pool, now: now, catalog: sizeOf(x),
+		Planner: p, x: x, pool: pool, now: now, scope: sc, catalog: sc.size(x),
+		missed: make(map[manifest.ModelID]bool), belowFloor: make(map[manifest.ModelID]bool),
 		window:   p.Policy.newWindow(x, now),
 		launch:   newLaunch(),
 		promised: pool.Clearing(),
@@ -233,7 +240,7 @@ func (p *Planner) newRound(x *index.Index, pool *index.Pool, now time.Time) *rou
 // orderCopies gives orders to the pool's donors, for the neediest slices first.
 func (r *round) orderCopies() {
 	r.budget.refill(r.x, r.pool, r.Policy, r.now)
-	r.enlist(func(p *index.Peer) bool { return p.Following })
+	r.enlist(func(p *index.Peer) bool { return p.Following && r.scope.admits(p) })
 	if len(r.takers.all) == 0 {
 		return
 	}
@@ -339,6 +346,7 @@ func (r *round) serve(priority int) {
 			r.unmet = min(r.unmet, level)
 		case missed:
 			r.unmet = min(r.unmet, level)
+			r.missed[s.Ref().Model] = true
 			misses++
 		case sourceless:
 		}

@@ -52,7 +52,7 @@ func (p *Planner) rescue(x *index.Index, now time.Time) []Order {
 		p.neglect.untriedSince = now
 	}
 
-	r := p.newRound(x, x.Counted(), now)
+	r := p.newRound(x, x.Counted(), now, nil)
 	r.floor = wire.Floor
 	r.budget = &p.countedBudget
 	r.rescuing = true
@@ -112,7 +112,7 @@ func onlyOnWeb(s *index.Slice) bool { return s.OnWeb() && s.Volunteers(1) == 0 }
 
 // short lists the released slices that lack a promised copy, and that a seed or a volunteer could send.
 func (r *round) short() (short []*index.Slice) {
-	for _, m := range r.x.Models() {
+	for _, m := range r.scope.models {
 		for i := 0; i < len(m.Slices) && !m.Staged; i++ {
 			if s := &m.Slices[i]; r.pool.Copies(s) < r.floor && (s.Volunteers(1) > 0 || r.x.Seeded(s)) {
 				short = append(short, s)

@@ -17,10 +17,10 @@ func (r *round) surveyReleased() {
 	if !slices.ContainsFunc(r.x.Models(), func(m *index.Model) bool { return m.Staged }) {
 		return
 	}
-	for _, m := range r.x.Models() {
+	for _, m := range r.scope.models {
 		for i := 0; i < len(m.Slices) && !m.Staged && !r.stagedWaits; i++ {
 			s := &m.Slices[i]
-			missing := min(r.floor, r.takers.pooled) - r.pool.Copies(s)
+			missing := min(r.floor, r.scope.willing[m.Layout.ID()]) - r.pool.Copies(s)
 			if missing > 0 && (s.Volunteers(1) > 0 || r.x.OnSeed(s)) {
 				r.stagedYields = true
 				r.stagedWaits = missing > r.pool.Incoming(s)

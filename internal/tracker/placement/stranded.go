@@ -36,7 +36,7 @@ func (r *round) unorderedStranded() (queue []*index.Slice) {
 	if !slices.ContainsFunc(r.x.Donors(), leaves) {
 		return nil
 	}
-	for _, m := range r.x.Models() {
+	for _, m := range r.scope.models {
 		if m.Staged && r.stagedWaits {
 			continue
 		}

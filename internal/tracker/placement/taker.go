@@ -14,6 +14,8 @@ const (
 	restAfterFailure = 3 * time.Second
 	// sampledTakers is how many random donors are compared for each new copy.
 	sampledTakers = 8
+	// choosyWorth is how many times as likely a donor that leaves other models out is to be drawn.
+	choosyWorth = 8
 )
 
 // lanes is the number of separate limits on a donor's tasks. Repairs have their
@@ -90,8 +92,6 @@ type takers struct {
 	roomy []*taker
 	// anyObsolete means that some donor, in the pool or not, keeps a retired model.
 	anyObsolete bool
-	// pooled counts the donors in the pool, whichever tracker they take orders from.
-	pooled      int
 	anyDialable bool
 }
 
@@ -106,7 +106,6 @@ func (r *round) enlist(heeds func(*index.Peer) bool) {
 		if !r.pool.Has(p) {
 			continue
 		}
-		r.takers.pooled++
 		if !heeds(p) {
 			if r.rescuing { // The leader may be waiting for this donor's free room.
 				r.noteRoom(&taker{Peer: p, roomBytes: p.FreeBytes})
@@ -319,6 +318,9 @@ func (r *round) worth(t *taker, s *index.Slice) float64 {
 			worth *= 2
 		}
 	}
+	if r.scope.choosy(t.Peer) { // The others' room can also take the models that this donor leaves out.
+		worth *= choosyWorth
+	}
 	if inNetwork(r.pool, s, t.Peer) > 0 {
 		worth /= 8
 	}
@@ -361,9 +363,6 @@ func lacks(p *index.Peer, s *index.Slice) bool {
 	knows := p.TakesStaged || !s.Staged()
 	return knows && p.Wants(s) && !p.Holds(s) && p.Task(s) == nil
 }
-
-// choosy reports whether p leaves some model out. A sum of the room that any slice could use must then leave p out.
-func choosy(p *index.Peer) bool { return len(p.Unwanted) > 0 }
 
 // inNetwork counts the pool's copies of s, made and on their way, in p's network.
 func inNetwork(pool *index.Pool, s *index.Slice, p *index.Peer) (n int) {

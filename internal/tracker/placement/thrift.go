@@ -15,7 +15,7 @@ import (
 func (r *round) nearlyFull() bool {
 	var freeBytes int64
 	for _, p := range r.x.Donors() {
-		if r.pool.Has(p) {
+		if r.pool.Has(p) && r.scope.admits(p) {
 			freeBytes += min(p.FreeBytes-p.ObsoleteBytes, r.catalog.distinctBytes)
 		}
 	}
@@ -28,7 +28,7 @@ func (r *round) sparesCouldCrowdOut() bool {
 	if !r.mayStrandRoom(afterSpares) {
 		return false
 	}
-	short := belowFloor(r.x)
+	short := slices.DeleteFunc(belowFloor(r.x), func(s *index.Slice) bool { return !r.scope.has(s.Ref().Model) })
 	return unplaceableBytes(r.x, short, afterSpares) > max(unplaceableBytes(r.x, short, unreservedBytes), 0)
 }
 

@@ -41,7 +41,7 @@ func (r *round) orderTrials() {
 		case r.tryOn(p, &sources[atBusyHolders]):
 			allowed--
 		case r.tryOn(p, &sources[atWebServers]):
-		case p.FreeBytes-p.ObsoleteBytes < r.largestBytes, p.Claims() >= r.catalog.slices:
+		case p.FreeBytes-p.ObsoleteBytes < r.largestBytes, p.Claims() >= sizeOf(r.x).slices:
 			r.tryOnHeld(p)
 		}
 	}
@@ -62,12 +62,13 @@ func (r *round) tryOnHeld(p *index.Peer) {
 // and gives each network the same chance however many peer ids it uses.
 func (r *round) awaitingTrial(heeds func(*index.Peer) bool) []*index.Peer {
 	var candidates []*index.Peer
+	allSlices := sizeOf(r.x).slices
 	names := make(map[netip.Prefix]int)
 	for _, p := range r.x.Donors() {
 		busy := slices.ContainsFunc(p.Tasks(), func(t *index.Task) bool { return !t.Overdue })
 		onTrial := p.OnProbation() && p.Active() && heeds(p)
 		mustWait := p.Delivered() || busy || len(p.Tasks()) > maxOverdueTrials || r.now.Sub(p.FailedAt()) < restAfterFailure
-		canBeTried := p.Claims() < r.catalog.slices || r.x.Tried[p.ID]
+		canBeTried := p.Claims() < allSlices || r.x.Tried[p.ID]
 		switch {
 		case !onTrial:
 		case mustWait:

@@ -179,3 +179,16 @@ func TestTinyDonorsThatJoinWhileTheSeedIsAwayKeepTheirRoomForItsModel(t *testing
 		t.Errorf("with the seed back, its slices by copies are %v", w.status(1).ByCopies)
 	}
 }
+
+func TestANewcomerWhoseTrialSliceIsReplacedGetsAnother(t *testing.T) {
+	w := newWorld(t, 1)
+	w.publish(20)
+	p := w.newcomers(1, 100, 1)[0]
+	w.run(2)
+	w.publish(20)
+	w.models = w.models[1:]
+	w.SetModels(w.models...)
+	if w.run(2); !p.Delivered() || p.Claims() != 1 {
+		t.Errorf("it has %d slices to be audited on", p.Claims())
+	}
+}

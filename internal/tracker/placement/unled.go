@@ -30,7 +30,7 @@ func (u Unled) Plan(x *index.Index, pool *index.Pool) []Order {
 		r.floor = wire.Floor
 	}
 	for _, p := range x.Donors() {
-		if pool.Has(p) && p.FreeBytes > reserveBytes(p) {
+		if pool.Has(p) && p.FreeBytes > u.KeptBytes(wire.ClassRepair, p.DiskBytes) {
 			r.takers.all = append(r.takers.all, taker{Peer: p, roomBytes: p.FreeBytes})
 			r.takers.anyDialable = r.takers.anyDialable || dialable(p)
 		}
@@ -103,10 +103,14 @@ func (u Unled) place(r *round, s *index.Slice, class wire.Class) {
 	r.orders = append(r.orders, Order{Task: task})
 }
 
-// KeptBytes returns how much of a disk a copy must leave free. The reserve is left for a tracker, which sees more.
+// KeptBytes returns how much of a disk a copy must leave free. Where nothing is evicted, the reserve is left for a tracker, which sees
+// more. Elsewhere a tracker has filled all the rest with spare copies, and can have the reserve back, so a repair may take it.
 func (u Unled) KeptBytes(class wire.Class, diskBytes int64) int64 {
-	if u.Policy.KeepsSurplus && class != wire.ClassRepair {
+	switch repairs := class == wire.ClassRepair; {
+	case u.Policy.KeepsSurplus && !repairs:
 		return diskBytes / 2
+	case !u.Policy.KeepsSurplus && repairs:
+		return 0
 	}
 	return wire.ReserveBytes(diskBytes)
 }

@@ -149,3 +149,18 @@ func BenchmarkUnledPlan(b *testing.B) {
 		})
 	}
 }
+
+func TestAmongTrustedDonorsARepairWithNoTrackerTakesTheReserve(t *testing.T) {
+	m := indextest.Model{Name: 1, Slices: 2, SliceBytes: 1000}
+	x := index.New(nil)
+	x.SetModels(m)
+	for donor, held := range [][]uint32{{0, 1}, {0, 1}, {0}} {
+		p := x.Join(indextest.Peer(donor, wire.Donor, wire.ReachDialable), indextest.Network(donor))
+		vitals := wire.Vitals{Standing: wire.Keeping, DiskBytes: 100_000, FreeBytes: wire.ReserveBytes(100_000)}
+		x.Report(p, &wire.Report{Vitals: vitals, News: []wire.News{{Model: 1, Held: held}}}, time.Time{})
+	}
+	rules := placement.Unled{Policy: placement.DefaultPolicy(), Settled: true}
+	if orders := rules.Plan(x, x.Counted()); len(orders) != 1 || orders[0].Class != wire.ClassRepair {
+		t.Errorf("the plan has %d copies, where one repair is needed", len(orders))
+	}
+}
