@@ -33,6 +33,8 @@ const (
 	// settleRounds is how long a donor counts before it copies, which outlasts a tracker's restart. A newcomer, which is empty and has
 	// never had a tracker, waits half a round.
 	settleRounds = 30
+	// catchUpRounds is how long a tracker that answers may take to give orders, before a roll call begins.
+	catchUpRounds = 8
 	// drawRounds is how long the donors use one draw of lots.
 	drawRounds = 12
 	// askRounds is the least time between two requests for a catalogue.
@@ -55,6 +57,7 @@ type Keeper interface {
 // Trackers is the donor's client of the trackers. A *trackerclient.Client is one.
 type Trackers interface {
 	InTouch() bool
+	Led() bool
 	ShutOut() error
 	Remembered() []wire.Source
 	Remember([][]wire.Source)
@@ -114,19 +117,24 @@ func (c *RollCall) Run(ctx context.Context, keeper Keeper) error {
 	c.cfg.Host.Handle(network.RollCall, func(conn network.Conn) { c.receive(ctx, conn) })
 	newcomer := len(c.cfg.Holdings.List()) == 0
 	for since := time.Now(); ctxtime.Sleep(ctx, c.cfg.Round/4); {
+		patience := c.cfg.Round
+		if c.cfg.Trackers.InTouch() {
+			newcomer = false
+			patience *= catchUpRounds
+		}
 		switch {
 		case !c.isNeeded():
 			since = time.Now()
-			newcomer = newcomer && !c.cfg.Trackers.InTouch()
-		case newcomer, time.Since(since) >= c.cfg.Round:
+		case newcomer, time.Since(since) >= patience:
 			c.keep(ctx, newcomer)
 		}
 	}
 	return nil
 }
 
+// isNeeded reports whether no tracker gives orders. One that answers may be restarted before it ever does.
 func (c *RollCall) isNeeded() bool {
-	return !c.cfg.Trackers.InTouch() && c.cfg.Trackers.ShutOut() == nil && !c.cfg.Host.Paused()
+	return !c.cfg.Trackers.Led() && c.cfg.Trackers.ShutOut() == nil && !c.cfg.Host.Paused()
 }
 
 // keep visits, plans and copies, until a tracker is back or ctx ends.

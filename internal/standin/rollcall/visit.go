@@ -131,7 +131,7 @@ func (d *dialogue) tell() error {
 	m := d.keeper.Offer()
 	m.Observed = d.conn.Observed()
 	m.InInvites = d.cfg.InInvites
-	m.HasTracker = d.cfg.Trackers.InTouch()
+	m.HasTracker = d.cfg.Trackers.Led()
 	if reach := d.cfg.Host.Self().Reach; reach == wire.ReachDialable || reach == wire.ReachUnknown {
 		m.Port = d.cfg.Host.PublicPort()
 	}

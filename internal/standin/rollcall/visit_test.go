@@ -3,6 +3,7 @@ package rollcall
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"net/netip"
 	"testing"
@@ -32,4 +33,23 @@ func TestVisitsShareTheRationOfProofs(t *testing.T) {
 			t.Errorf("a visit that asks for more than the ration ended with %v", err)
 		}
 	})
+}
+
+// restartingTrackers answer, but never give orders.
+type restartingTrackers struct{ Trackers }
+
+func (restartingTrackers) InTouch() bool  { return true }
+func (restartingTrackers) Led() bool      { return false }
+func (restartingTrackers) ShutOut() error { return nil }
+
+func TestATrackerThatOnlyAnswersEndsNoRollCall(t *testing.T) {
+	_, key, _ := ed25519.GenerateKey(nil)
+	host, err := network.New(network.Config{Key: key, Role: wire.Donor, Listen: "127.0.0.1:0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer host.Close()
+	if !New(Config{Host: host, Trackers: restartingTrackers{}}).isNeeded() {
+		t.Error("the roll call leaves the repairs to a tracker that orders none")
+	}
 }
