@@ -141,8 +141,7 @@ func (d *Donor) quorumClaims(ctx context.Context, step retain.Step, sample audit
 func (d *Donor) gatherProofs(ctx context.Context, step retain.Step, claims []audit.Claim, series *evictor, yield func()) (proofs []retain.Proof) {
 	// All the donors that are asked to prove their copies share one deadline, so that the first proof is still recent when the last
 	// one arrives.
-	ctx, cancel := context.WithTimeout(ctx, audit.Timeout)
-	defer cancel()
+	deadline := time.Now().Add(audit.Timeout)
 	type verdict struct {
 		audit.Testimony
 		witness wire.PeerID
@@ -157,8 +156,14 @@ func (d *Donor) gatherProofs(ctx context.Context, step retain.Step, claims []aud
 		for ; len(proofs)+len(pending) < wanted && len(claims) > 0; claims = claims[1:] {
 			claim := claims[0]
 			pending[claim.Peer.ID] = true
+			// A question outlasts the eviction, or a witness that was only late would be taken for silent.
 			go func() {
+				ctx, cancel := context.WithDeadline(ctx, deadline)
+				defer cancel()
 				testimony, err := d.examineWitness(ctx, claim)
+				if err == nil {
+					series.silent.remove(claim.Peer.ID)
+				}
 				if len(testimony.Proved) > 0 {
 					series.paces.note(claim.Peer.ID, time.Since(testimony.At))
 				}
