@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -66,7 +64,9 @@ func runVolunteer(ctx context.Context, env *environment, run func(context.Contex
 			return err
 		}
 		if env.cmd.Flags().Lookup("disk") == nil {
-			declareDisk(env, env.cmd)
+			if err := takeDonorSettings(env); err != nil {
+				return err
+			}
 		}
 		if size != "" {
 			if err := env.cmd.Flags().Set("disk", size); err != nil {
@@ -85,26 +85,22 @@ func runVolunteer(ctx context.Context, env *environment, run func(context.Contex
 	}
 }
 
-// keepHTTPAddress makes the command's later servers listen where the one with this URL does.
-func (env *environment) keepHTTPAddress(address string) error {
-	page, err := url.Parse(address)
-	if err != nil {
-		return err
+// takeDonorSettings gives a kestrel serve that begins to donate the settings that only a donor has, with their saved values.
+func takeDonorSettings(env *environment) error {
+	declareDisk(env, env.cmd)
+	declareMirror(env, env.cmd)
+	declareChoice(env, env.cmd)
+	next, _, err := env.nextSettings()
+	for _, name := range []string{"mirror", "only", "except"} {
+		if value := next[name]; value != "" && err == nil {
+			err = env.cmd.Flags().Set(name, value)
+		}
 	}
-	host := page.Hostname()
-	if given, _, err := net.SplitHostPort(env.http.addr); err == nil {
-		host = given
-	}
-	env.http.addr = net.JoinHostPort(host, page.Port())
-	return nil
+	return err
 }
 
-// serving notes that the page is served at address, where it stays when the nodes restart. The context that it returns ends
-// when they are to do so.
-func (d *donation) serving(ctx context.Context, address string) (context.Context, error) {
-	if err := d.env.keepHTTPAddress(address); err != nil {
-		return nil, err
-	}
+// serving notes that the page is served. The context that it returns ends when the nodes are to restart.
+func (d *donation) serving(ctx context.Context, _ string) (context.Context, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	ctx, d.closeNodes = context.WithCancel(ctx)
