@@ -82,6 +82,23 @@ func statusAdvice(s *wire.Status, old oldVersions) string {
 	return ""
 }
 
+// onlyCopyAdvice names the old versions that no discard has covered, if donors hold too little of them for their promised copies.
+func onlyCopyAdvice(s *wire.Status, c catalog.Catalog, retired []catalog.Model) string {
+	if i := slices.IndexFunc(retired, func(m catalog.Model) bool { return m.Manifest == c.DiscardedUpTo }); i >= 0 {
+		retired = retired[:i]
+	}
+	if !s.Ready || c.DiscardsRetired() || s.RetiredBytes >= wire.Floor*totalBytes(retired) {
+		return ""
+	}
+	const maxNamed = 5
+	names := nameVersions(retired[:min(len(retired), maxNamed)])
+	if len(retired) > maxNamed {
+		names += fmt.Sprintf(", and %d older ones", len(retired)-maxNamed)
+	}
+	return "Donors give up old versions where they need the room, so your file may be the only copy of these. " +
+		fmt.Sprintf("Keep it until you run `kestrel discard`: %s.", names)
+}
+
 func discardAdvice(old oldVersions) string {
 	advice := "Put the old files back at their paths, add disk, or run `kestrel discard`. " +
 		"That gives up the last copies of every old version whose file is gone or has changed, here or on its web server. " +

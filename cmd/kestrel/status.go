@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -69,6 +71,7 @@ If a swarm is run from this data folder, status shows that one, unless you name 
 				if advice := adviseOnOldVersions(ctx, env, invite.Root, advise); advice != "" {
 					fmt.Fprintln(w, advice)
 				}
+				writeOnlyCopies(w, env, invite.Root, status)
 				writeGifts(w, view.Named)
 			})
 		},
@@ -107,6 +110,15 @@ func addUnheardOf(env *environment, invite catalog.Invite, s *wire.Status) {
 			s.Models = append(s.Models, row)
 		}
 		env.note("The tracker has not yet heard of the newest version of %s. The seed passes that on while it runs.", m.Name)
+	}
+}
+
+// writeOnlyCopies tells the swarm's operator which old files to keep.
+func writeOnlyCopies(w io.Writer, env *environment, root catalog.Key, s *wire.Status) {
+	if folder, c, err := datadir.OperatorsCatalog(env.dir); err == nil && c.Root == root {
+		if advice := onlyCopyAdvice(s, c, publish.Retired(folder, c)); advice != "" {
+			fmt.Fprintln(w, advice)
+		}
 	}
 }
 
@@ -198,7 +210,12 @@ func lacksRoom(m wire.ModelStatus) bool {
 func hasSurplus(m wire.ModelStatus) bool { return len(m.ByCopies) > wire.Floor+1 }
 
 func modelState(s *wire.Status, m wire.ModelStatus) string {
+	isShortProjector := func(other wire.ModelStatus) bool {
+		return strings.HasPrefix(other.Name, m.Name+"-mmproj") && other.MinCopies < wire.Floor
+	}
 	switch {
+	case m.MinCopies >= wire.Floor && slices.ContainsFunc(s.Models, isShortProjector):
+		return "copied, but its projector is not"
 	case m.MinCopies >= wire.Floor && s.Ready && !s.Vouches():
 		return "copied, but not vouched for"
 	case m.MinCopies >= wire.Floor && s.Ready:

@@ -12,6 +12,9 @@ const RollCall Protocol = 17
 // Publish is the protocol by which a publisher asks a seed to sign a change.
 const Publish Protocol = 18
 
+// RetiredCopy is the protocol by which one trusted donor gives another its slices of a withdrawn or replaced version.
+const RetiredCopy Protocol = 19
+
 // PermitHearsay reports whether a Host may dial addr, at which the volunteer at from says that a peer is, and counts the dial if so.
 // The rules and the quotas are those for an address that an [Introducer] has given.
 func PermitHearsay(h *Host, from netip.AddrPort, id wire.PeerID, addr netip.AddrPort) bool {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
@@ -83,14 +84,17 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 		d := &Donor{Volunteer: v, lent: lendImports(v), ofOtherSwarm: ofOtherSwarm}
 		d.donor = donor.New(donor.Config{
 			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v, fetched, d.lent}, Log: n.log,
-			Web:          v.exchange,
-			OfOtherSwarm: ofOtherSwarm,
-			Mirrors:      func(h manifest.Hash) bool { return cfg.Mirror.Has(n.metadata, h) },
-			Choice:       cfg.Choice,
-			Imports:      func() []manifest.Hash { return Lendable(cfg.SiblingDir) },
-			CheckOwner:   owner.check,
-			CheckDrive:   func() error { return watchOwnDrive(cfg.DataDir) },
+			Web:            v.exchange,
+			Upload:         network.NewCap(v.up),
+			ChargeDownload: v.down.Prepay,
+			OfOtherSwarm:   ofOtherSwarm,
+			Mirrors:        func(h manifest.Hash) bool { return cfg.Mirror.Has(n.metadata, h) },
+			Choice:         cfg.Choice,
+			Imports:        func() []manifest.Hash { return Lendable(cfg.SiblingDir) },
+			CheckOwner:     owner.check,
+			CheckDrive:     func() error { return watchOwnDrive(cfg.DataDir) },
 		})
+		v.keeper.Store(d.donor)
 		if cfg.Mirror.Any() {
 			mirror := donor.NewMirror(d.donor, cfg.Mirror)
 			mirror.AwaitTrial = v.awaitVoucher
@@ -206,6 +210,7 @@ func (d *Donor) Leave(ctx context.Context, patience time.Duration, terms donor.T
 		}
 		return context.Cause(ctx)
 	}
+	d.donor.Retired.HandOn(ctx, terms)
 	d.donor.Vacate(terms)
 	// Only a new low is progress, since a slice that the disk will not delete leaves the count for a moment at each try.
 	fewest := math.MaxInt

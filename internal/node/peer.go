@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/linkspeed"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/standin"
@@ -31,6 +32,8 @@ type Peer struct {
 	exchange      *exchange.Exchange
 	// rollCall is nil unless the peer is a donor.
 	rollCall *rollcall.RollCall
+	// keeper is set once a donor has started.
+	keeper atomic.Pointer[donor.Donor]
 	// down caps the rate of download. A chatter shares it with a donor in the same process.
 	down *exchange.DownloadCap
 	// web downloads from models' web servers. A chatter shares it with a donor in the same process.
@@ -91,6 +94,10 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 	p.exchange = exchange.New(exchange.Config{
 		Host: p.host, Trackers: p.trackers, Metadata: p.metadata, Reader: holdings, Store: downloads, Sent: p.sent.Add,
 		Web: p.web, Up: p.up, Down: p.down, Rates: p.startLinkMemory().Rates, Patience: p.cfg.Patience, Log: p.log,
+		StoresRelayed: func() bool {
+			d := p.keeper.Load()
+			return d != nil && donor.StoresRelayed(d)
+		},
 		SeedOnly: p.cfg.SeedOnly, NoRelay: p.cfg.NoRelay, Private: p.cfg.Private, AllowLookup: p.trackerClient.Pauses.AllowLookup,
 	})
 	p.trackerClient.SetLoad(p.exchange.Load)

@@ -141,7 +141,7 @@ func (c *Checker) WatchFiles(ctx context.Context, period time.Duration) {
 				s.mu.Unlock()
 			}
 		}
-		s.Quarantine.takeInStrays(ctx)
+		s.Quarantine.TakeInStrays(ctx)
 		if !ctxtime.Sleep(ctx, period) {
 			return
 		}
@@ -154,9 +154,9 @@ func (c *Checker) lastWatched(hash manifest.Hash) (e *entry, unixNs int64) {
 	return e, unixNs
 }
 
-// takeInStrays verifies the finished files that the index lacks, and adds the sound ones. They appear
+// TakeInStrays verifies the finished files that the index lacks, and adds the sound ones. They appear
 // when a disk that was unmounted for a while comes back.
-func (q *Quarantine) takeInStrays(ctx context.Context) {
+func (q *Quarantine) TakeInStrays(ctx context.Context) {
 	s := q.store
 	var strays []manifest.Hash
 	s.namesMu.Lock()

@@ -32,7 +32,7 @@ func TestFilesThatWereCopiedInAreSyncedBeforeTheyAreReported(t *testing.T) {
 		d := newMemDisk()
 		s := openMem(t, d, Options{})
 		copyUnsynced(t, d, x)
-		s.Quarantine.takeInStrays(t.Context())
+		s.Quarantine.TakeInStrays(t.Context())
 		wantReadable(t, s, x)
 		wantReadable(t, openMem(t, d.crash(false, false), Options{}), x)
 	})

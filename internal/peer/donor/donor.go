@@ -37,6 +37,10 @@ type Config struct {
 	Fetcher  Fetcher
 	// Web asks models' web origins for their proofs. If it is nil, they are no anchors.
 	Web WebVerifier
+	// Upload and ChargeDownload, if they are set, hold the copies of retired versions to the owner's caps. The latter counts bytes that
+	// have come, and returns how long to wait for more.
+	Upload         *network.Cap
+	ChargeDownload func(bytes int64) time.Duration
 	// Log receives warnings and debugging messages. It may be nil.
 	Log *slog.Logger
 
@@ -57,6 +61,9 @@ type Config struct {
 
 // Donor carries out a tracker's orders.
 type Donor struct {
+	// Retired keeps up the copies of withdrawn and replaced versions.
+	Retired *Retired
+
 	cfg      Config
 	started  time.Time
 	verifier *verifier
@@ -130,9 +137,11 @@ func New(cfg Config) *Donor {
 
 		unwritable: rate.Sometimes{Interval: warnEvery},
 	}
+	d.hasDrive()
+	d.Retired = &Retired{donor: d, taking: make(chan struct{}, 1)}
 	cfg.Trackers.SetWitness(trackerclient.Witness{
 		Find: d.findForWitness, Custody: d.custody,
-		Unwanted: func() []manifest.ModelID { return cfg.Choice.unwanted(cfg.Metadata.Catalog()) },
+		Unwanted: func() []manifest.ModelID { return cfg.Choice.reported(cfg.Metadata.Catalog()) },
 	})
 	cfg.Trackers.SetSpace(d.offeredSpace) // This comes last, so that no room is offered for a model that is not wanted.
 	return d
@@ -180,11 +189,12 @@ func (d *Donor) Run(ctx context.Context) error {
 	d.mu.Unlock()
 
 	running.Go(func() {
-		d.hasDrive()
 		d.verifyDisk(work)
 		d.warnOfOtherSwarms()
 		d.verifier.readAllAfterDamage(work)
 	})
+	d.cfg.Host.Handle(network.RetiredCopy, func(conn network.Conn) { d.Retired.receive(work, conn) })
+	running.Go(func() { d.Retired.run(work) })
 	running.Go(func() { d.followCatalog(ctx) })
 	running.Go(func() { d.keepManifestsSound(ctx) })
 	running.Go(func() { d.keepWithinCap(ctx) })

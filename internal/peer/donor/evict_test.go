@@ -243,3 +243,18 @@ func TestASurplusCopyThatAnEarlierSwarmListsMakesWayForARepair(t *testing.T) {
 	}
 	knownbug.Shows(t, "new-swarm-never-evicts-inherited-copies", err, "it keeps a fourth copy, although three others were proved")
 }
+
+func TestAWitnessThatWasOnlyLateIsAskedAgain(t *testing.T) {
+	t.Parallel()
+	s, m, donors := full(t, 5)
+	r := ranked(m.Slice(0), donors)
+	evicted := make(chan struct{})
+	keeper := func() bool { <-evicted; return true }
+	none := func(manifest.Hash) bool { return false }
+	audit.Serve(r[0].Host, r[0].Metadata, r[0].Holdings, audit.Node{Keeper: keeper, Checking: func() bool { return false }, Deleting: none, Dropped: none})
+	evict(t, r[4], m.Ref(0), r[:4]...)
+	close(evicted)
+	// The donor's memory of a silence would end by itself, so that is put off.
+	donor.RememberSilence(r[4].Donor)
+	s.Await("its answer has come", func() bool { return !donor.TakesForSilent(r[4].Donor, r[0].ID) })
+}

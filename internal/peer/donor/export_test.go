@@ -25,6 +25,7 @@ var (
 	TryWebOrigins  = (*Donor).tryWebOrigins
 	OfferedSpace   = (*Donor).offeredSpace
 	Space          = (*Donor).space
+	WatchDrive     = (*Donor).watchDrive
 )
 
 const FirstPatience = firstPatience
@@ -122,3 +123,13 @@ func ForceOnProofs(ctx context.Context, d *Donor) error {
 
 // HurryWebChecks makes a leaver ask a web origin for only one slice of its imports at a time.
 func HurryWebChecks(d *Donor) { d.webCheckTime = time.Nanosecond }
+
+// RepairRetired has a donor repair its retired versions now.
+func RepairRetired(ctx context.Context, d *Donor) {
+	for _, version := range d.cfg.Metadata.Retired() {
+		d.Retired.repair(ctx, version, 1)
+	}
+}
+
+// TakesForSilent reports whether the donor would pass a witness over.
+func TakesForSilent(d *Donor, witness wire.PeerID) bool { return d.leaders.silent.has(witness) }

@@ -28,6 +28,8 @@ const (
 type inventory struct {
 	peer  wire.Peer
 	model *manifest.Manifest
+	// trusted means that the operator trusts the donor.
+	trusted bool
 	// indexes lists the slices that it keeps. They are in uncounted instead if enrolment leaves the donor out, or it is a suspect.
 	indexes, uncounted []uint32
 	// undecided lists the slices that it may be about to delete, or has yet to verify.
@@ -170,7 +172,10 @@ func (d *Donor) askInventories(ctx context.Context, possible roster, patience ti
 func (d *Donor) askInventory(ctx context.Context, peer wire.Peer, m *manifest.Manifest) (inventory, error) {
 	said, err := audit.AskInventory(ctx, d.cfg.Host, peer, m)
 	inv := inventory{peer: peer, model: m, undecided: said.Undecided}
-	if signed := d.cfg.Metadata.Catalog(); signed.MayWitness(signed.Credential(peer.ID, said.Invite)) {
+	signed := d.cfg.Metadata.Catalog()
+	invite := signed.Credential(peer.ID, said.Invite)
+	inv.trusted = signed.Trusts(invite)
+	if signed.MayWitness(invite) {
 		inv.indexes = said.Kept
 	} else {
 		inv.uncounted = said.Kept

@@ -47,13 +47,27 @@ func (d *Donor) checkInBatches(ctx context.Context, left []manifest.Hash, batchB
 		}
 		batch := left[:d.batchLength(left, batchBytes)]
 		left = left[len(batch):]
-		if err := check(ctx, batch); err != nil {
-			left = append(left, batch...)
-			d.verifier.pauseAfter(ctx, err)
-			continue
+		passed := batch
+		err := check(ctx, batch)
+		if err != nil && ctx.Err() == nil { // One file that cannot be read now must not keep the others from counting.
+			passed = nil
+			for _, hash := range batch {
+				if len(batch) > 1 && check(ctx, []manifest.Hash{hash}) == nil {
+					passed = append(passed, hash)
+				} else {
+					left = append(left, hash)
+				}
+			}
 		}
-		d.cfg.Trackers.Checked(batch...)
-		d.beginKeeping()
+		if ctx.Err() != nil {
+			return
+		}
+		if err == nil || len(passed) > 0 {
+			d.cfg.Trackers.Checked(passed...)
+			d.beginKeeping()
+		} else {
+			d.verifier.pauseAfter(ctx, err)
+		}
 	}
 }
 

@@ -109,3 +109,27 @@ func TestADonorTakesOrdersWhileItChecksItsDisk(t *testing.T) {
 		t.Errorf("it tells its owner that it is %v", standing)
 	}
 }
+
+func TestOneUnreadableFileKeepsNoOtherFromCounting(t *testing.T) {
+	t.Parallel()
+	_, m, donors := withUncheckedDisk(t)
+	d := donors[0]
+	busy := m.Slice(2).Hash
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	tries := 0
+	donor.CheckInBatches(d.Donor, ctx, allHashes(m), int(m.Bytes()), nil, func(_ context.Context, batch []manifest.Hash) error {
+		if !slices.Contains(batch, busy) {
+			return nil
+		}
+		if tries++; tries == 3 {
+			cancel()
+		}
+		return context.DeadlineExceeded
+	})
+	for _, hash := range allHashes(m) {
+		if awaits := d.TrackerClient.AwaitsCheck(hash); awaits != (hash == busy) {
+			t.Errorf("that slice %v has yet to be checked is %v", hash, awaits)
+		}
+	}
+}

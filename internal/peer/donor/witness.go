@@ -43,7 +43,9 @@ func (d *Donor) examineWitness(ctx context.Context, claim audit.Claim) (audit.Te
 func (d *Donor) custody(hash manifest.Hash) wire.Custody {
 	imported := d.cfg.Store.Imports.Linked(hash)
 	slice := d.about(hash)
-	return wire.Custody{Imported: imported, Pinned: imported || slice.Mirrored || slice.OfOtherSwarm || d.hasRoomForEverything()}
+	// No eviction from a donor that leaves models out would help those, so spare copies on the other donors must be able to go instead.
+	chosen := slice.Mirrored || d.cfg.Choice.leavesOut()
+	return wire.Custody{Imported: imported, Pinned: imported || chosen || slice.OfOtherSwarm || d.hasRoomForEverything()}
 }
 
 // hasRoomForEverything reports whether the donor could keep every listed model, and still have room. No eviction there would help

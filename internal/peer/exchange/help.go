@@ -42,6 +42,9 @@ func (x facts) Fits(bytes int64) bool {
 		return false
 	}
 	if x.role == wire.Donor {
+		if x.cfg.StoresRelayed != nil && !x.cfg.StoresRelayed() {
+			return false
+		}
 		_, capBytes := x.cfg.Store.Room.Usage()
 		keptBytes := capBytes / repairReserve
 		if !x.cfg.Metadata.Catalog().Evicts() {

@@ -1,0 +1,80 @@
+package donor_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// withdrawnBeforeNewcomers returns a withdrawn model, its only holder, and four later donors, which have never seen its manifest.
+// The function change is called before those join, and each gives room for some slices.
+func withdrawnBeforeNewcomers(t *testing.T, room int, change func(*trackertest.Swarm)) (*manifest.Manifest, *trackertest.Node, []*trackertest.Node) {
+	s := trackertest.New(t, 1)
+	holder := s.Donors(1, 200)[0]
+	old := s.Publish("old", 5)
+	awaitWhole(s, old, []*trackertest.Node{holder})
+	withdraw(t, s, holder, "old")
+	s.Publish("listed", 2) // A newcomer counts only once it has copied a slice.
+	change(s)
+	later := s.Donors(4, room)
+	signed, err := s.Folder.Catalog()
+	must(t, err)
+	s.Await("every donor counts, and has the catalogue", func() bool {
+		behind := func(n *trackertest.Node) bool {
+			return n.Metadata.Catalog().Version != signed.Version || !n.TrackerClient.Current() || n.TrackerClient.Standing() != wire.Keeping
+		}
+		lists, _ := holder.TrackerClient.PossibleHolders(t.Context(), []manifest.Ref{old.Ref(0)})
+		named := slices.DeleteFunc(slices.Concat(lists...), func(p wire.Source) bool { return p.Role != wire.Donor })
+		return len(named) == len(later) && !behind(holder) && !slices.ContainsFunc(later, behind)
+	})
+	return old, holder, later
+}
+
+func wantCopies(t *testing.T, m *manifest.Manifest, donors []*trackertest.Node, want int) {
+	t.Helper()
+	for i := range m.Len() {
+		holders := slices.DeleteFunc(slices.Clone(donors), func(n *trackertest.Node) bool { return !n.Store.Durable(m.Slice(i).Hash) })
+		if len(holders) != want {
+			t.Fatalf("slice %d has %d copies, want %d", i, len(holders), want)
+		}
+	}
+}
+
+func TestAWithdrawnModelIsRepairedAndHandedOn(t *testing.T) {
+	t.Parallel()
+	old, holder, later := withdrawnBeforeNewcomers(t, 200, func(*trackertest.Swarm) {})
+	for range 2 {
+		donor.RepairRetired(t.Context(), holder.Donor)
+		wantCopies(t, old, later, wire.Floor-1)
+	}
+	holder.Donor.Resign()
+	holder.Donor.Retired.HandOn(t.Context(), donor.Terms{})
+	wantCopies(t, old, later, wire.Floor)
+}
+
+func TestSomeRetiredVersionsGetNoMoreCopies(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		room   int
+		change func(*testing.T, *trackertest.Swarm)
+	}{
+		"beyond half a disk": {2, func(*testing.T, *trackertest.Swarm) {}},
+		"among strangers":    {200, func(t *testing.T, s *trackertest.Swarm) { distrust(t, s) }},
+		"after a discard and another withdrawal": {200, func(t *testing.T, s *trackertest.Swarm) {
+			must(t, s.Folder.DiscardRetired())
+			s.Publish("another", 2)
+			must(t, s.Folder.Withdraw("another"))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			old, holder, later := withdrawnBeforeNewcomers(t, c.room, func(s *trackertest.Swarm) { c.change(t, s) })
+			donor.RepairRetired(t.Context(), holder.Donor)
+			wantCopies(t, old, later, 0)
+		})
+	}
+}
