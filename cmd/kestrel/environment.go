@@ -89,8 +89,6 @@ func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *s
 	if env.node.patience != exchange.DefaultPatience || env.cmd.Flags().Changed("patience") {
 		patience = env.node.patience
 	}
-	llamaConfig := env.node.engine.llamaConfig(log)
-	llamaConfig.ContextFor = env.contextOfPresets
 	return node.Config{
 		DataDir:       env.dir.Node(role),
 		OperatorDir:   env.dir.Operator(),
@@ -117,7 +115,7 @@ func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *s
 		Mirror:        env.node.mirror.Mirrored,
 		Choice:        env.node.choice(),
 		TokenTime:     env.node.tokenTime,
-		Llama:         llamaConfig,
+		Llama:         env.llamaWithPresets(log),
 		Hosting:       network.Hosting{TrackerMayBeLocal: env.dir.RunsSwarm(), OnThisMachine: env.dir.HasNode(wire.Seed)},
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/presets"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/units"
@@ -42,7 +43,7 @@ func reportModels(env *environment, models []inventory.Model) error {
 	listed := slices.DeleteFunc(slices.Clone(models), func(m inventory.Model) bool { return m.Retired != "" })
 	invite, _ := env.dir.Invite(env.join) // The models have just been listed by it.
 	donated := env.dir.DonatedModels(invite.Root)
-	suggested := append([]string{}, bestFits(models)...)
+	suggested := append([]string{}, presets.BestFits(models)...)
 	return env.report(map[string]any{"models": listed, "retired": models[len(listed):], "donated": donated, "best_fits": suggested}, func(w io.Writer) {
 		fmt.Fprintln(w, "NAME\tENGINE\tSIZE\tON THIS MACHINE")
 		for _, m := range models {

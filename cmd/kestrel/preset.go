@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"slices"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/presets"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -31,10 +33,11 @@ func newPresetCommand(env *environment) *cobra.Command {
 		Short: "Give a model a name of your own, with a system prompt, sampling and a context",
 		Long: `Preset saves settings for MODEL under NAME, in place of any earlier ones. You can then give NAME as the model
 to kestrel run, or to a program that uses the API. Whatever a request sets itself comes first. Without MODEL,
-the settings are for the model that is called NAME. Without NAME, preset lists the presets.
+the settings are for the model that is called NAME. Without NAME, preset lists the presets. If another
+model is called NAME too, that one is NAME@VERSION.
 
 A model is loaded once for all of its presets. It gets the largest context that they name, in place of the
-setting context, when it is next loaded; kestrel stop unloads it.`,
+saved setting context, when it is next loaded; kestrel stop unloads it. --context on run or serve comes first.`,
 		Example: `  kestrel preset terse synth --system "Answer in one sentence." --temperature 0.2
   kestrel preset synth --context 65536
   kestrel preset --delete terse`,
@@ -110,8 +113,15 @@ func listPresets(env *environment) error {
 	})
 }
 
-// contextOfPresets returns the context that a model's presets name, or zero.
-func (env *environment) contextOfPresets(model string) int {
-	set, _ := presets.Load(env.dir.PresetsFile()) // Each chat reports a file that cannot be read.
-	return set.ContextOf(model)
+// llamaWithPresets returns the engine's configuration, in which presets give their models a context. Like anything that is saved,
+// they yield to a flag or a variable.
+func (env *environment) llamaWithPresets(log *slog.Logger) llama.Config {
+	cfg := env.node.engine.llamaConfig(log)
+	if env.given["context"] == "" {
+		cfg.ContextFor = func(model string) int {
+			set, _ := presets.Load(env.dir.PresetsFile()) // Each chat reports a file that cannot be read.
+			return set.ContextOf(model)
+		}
+	}
+	return cfg
 }

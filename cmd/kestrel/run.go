@@ -6,13 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/conversation"
-	"github.com/kestrel-commons/kestrel/internal/cli/presets"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/reference"
@@ -154,30 +152,21 @@ func runFile(ctx context.Context, env *environment, talk *conversation.Conversat
 	return errors.Join(err, e.Close())
 }
 
-func runModel(ctx context.Context, env *environment, talk *conversation.Conversation, c control.Chatter, model, prompt string) error {
-	asked := model
-	set, err := presets.Load(env.dir.PresetsFile())
-	if err != nil {
+func runModel(ctx context.Context, env *environment, talk *conversation.Conversation, c control.Chatter, asked, prompt string) error {
+	var forecast chatter.Forecast
+	meant, err := tryName(ctx, env, c, asked, func(model string) (err error) {
+		forecast, err = c.Forecast(ctx, model)
 		return err
-	}
-	model, preset := set.Resolve(asked, func(name string) bool {
-		models, _ := c.List(ctx) // Without a list of models, the chat fails too, and says why.
-		return slices.ContainsFunc(models, func(m inventory.Model) bool { return m.Name == name })
 	})
-	forecast, err := c.Forecast(ctx, model)
-	if err != nil && ctx.Err() == nil {
-		switch tagged, tagErr := completeTag(ctx, c, model); {
-		case errors.Is(tagErr, errSeveralTags):
-			return tagErr
-		case tagged != model && model != asked:
-			return fmt.Errorf("the preset %s must name its model in full, as %s", asked, tagged)
-		case tagged != model:
-			env.note("Using %s.", tagged)
-			return runModel(ctx, env, talk, c, tagged, prompt)
-		}
-	}
+	model := meant.model
 	if err != nil {
 		return suggestSwarm(env.dir.Swarms(env.join), model, err)
+	}
+	if meant.tagged {
+		env.note("Using %s.", model)
+	}
+	if err := checkContext(env, forecast); err != nil {
+		return err
 	}
 	forecast = forecast.ForPrompt(len(prompt))
 	if forecast.Unsupported != "" {
@@ -216,7 +205,7 @@ func runModel(ctx context.Context, env *environment, talk *conversation.Conversa
 		}
 		out := chatter.Callbacks{Piece: emit, Notice: talk.Notice, Version: func(v chatter.Version) { talk.Answering(v.Ref) }}
 		return chatter.Queued(ctx, out, func(ctx context.Context, out chatter.Callbacks) (engine.Result, error) {
-			return c.Chat(ctx, name, preset.Apply(req), out)
+			return c.Chat(ctx, name, meant.preset.Apply(req), out)
 		})
 	}
 	return talk.Hold(ctx, prompt)
@@ -229,6 +218,15 @@ func checkOverruled(env *environment, m inventory.Model) error {
 			"leave that setting out, or restart that kestrel with it", env.overruled)
 	}
 	return nil
+}
+
+// checkContext returns an error if this command was given a context, and a preset gives the model another in the running kestrel.
+func checkContext(env *environment, f chatter.Forecast) error {
+	if env.given["context"] == "" || f.PresetContext == 0 || f.PresetContext == int(env.node.engine.contextTokens) {
+		return nil
+	}
+	return fmt.Errorf("--context can change a reply, and in the kestrel that is running on this data folder a preset gives %s a context of %d; "+
+		"leave that flag out, or restart that kestrel with it", f.Model.Name, f.PresetContext)
 }
 
 // followRestart returns the chatter for a conversation's next turn. That is c, unless it belongs to another kestrel that has been

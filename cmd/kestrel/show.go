@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -29,14 +28,11 @@ func newShowCommand(env *environment) *cobra.Command {
 		ValidArgsFunction: completeModel(env),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return lookAtChatter(cmd.Context(), env, func(c control.Chatter) error {
-				f, err := c.Forecast(cmd.Context(), args[0])
-				if err != nil {
-					if tagged, tagErr := completeTag(cmd.Context(), c, args[0]); errors.Is(tagErr, errSeveralTags) {
-						return tagErr
-					} else if tagged != args[0] {
-						f, err = c.Forecast(cmd.Context(), tagged)
-					}
-				}
+				var f chatter.Forecast
+				_, err := tryName(cmd.Context(), env, c, args[0], func(model string) (err error) {
+					f, err = c.Forecast(cmd.Context(), model)
+					return err
+				})
 				if err != nil {
 					return err
 				}

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
@@ -27,16 +29,21 @@ Without MODEL, stop ends the uploading that kestrel run has left in the backgrou
 				}
 				return err
 			}
-			var loaded bool
+			var stopped bool
+			notLoaded := errors.New("the model is not in memory")
 			err := withRunningChatter(cmd, env, func(c control.Chatter) error {
-				model, err := completeTag(cmd.Context(), c, args[0])
-				if err == nil {
-					loaded, err = c.KeepAlive(cmd.Context(), model, 0)
-				}
+				_, err := tryName(cmd.Context(), env, c, args[0], func(model string) error {
+					if loaded, err := c.KeepAlive(cmd.Context(), model, 0); loaded || err != nil {
+						stopped = loaded
+						return err
+					}
+					return notLoaded
+				})
 				return err
 			})
-			if err == nil && !loaded {
+			if !stopped && (err == nil || errors.Is(err, notLoaded)) {
 				env.note("No model named %.100q is in memory. `kestrel ps` lists those that are.", args[0])
+				return nil
 			}
 			return err
 		},

@@ -120,6 +120,14 @@ func (s *Models) List(context.Context) (list []inventory.Model, _ error) {
 	return list, nil
 }
 
+// Known implements presets.Source.
+func (s *Models) Known() (refs []string) {
+	for _, m := range s.all {
+		refs = append(refs, m.Name+"@"+m.Version)
+	}
+	return refs
+}
+
 // Chatter implements api.Backend.
 func (s *Models) Chatter() (api.Chatter, error) { return s, nil }
 

@@ -1,4 +1,5 @@
-// Package presets keeps a volunteer's own names for models, each with a system prompt, sampling and a context.
+// Package presets keeps a volunteer's own names for models, each with a system prompt, sampling and a context. It also says which
+// model a name stands for, whether that is a preset's or lacks its tag.
 package presets
 
 import (
@@ -15,6 +16,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
 // A Preset has defaults for the requests that name it. One that has its model's own name applies to all chats under that name.
@@ -30,8 +32,16 @@ type Preset struct {
 
 // Apply returns a request with the preset's values wherever it has none of its own.
 func (p Preset) Apply(req engine.Request) engine.Request {
-	if p.System != "" && len(req.Messages) > 0 && req.Messages[0].Role != "system" {
+	switch {
+	case p.System == "" || len(req.Messages) == 0:
+	case req.Messages[0].Role != "system":
 		req.Messages = slices.Concat([]engine.Message{{Role: "system", Content: p.System}}, req.Messages)
+	case req.Messages[0].Content == "":
+		req.Messages = slices.Clone(req.Messages)
+		req.Messages[0].Content = p.System
+	case req.SystemIsAdded:
+		req.Messages = slices.Clone(req.Messages)
+		req.Messages[0].Content = p.System + "\n\n" + strings.TrimLeft(req.Messages[0].Content, "\n")
 	}
 	req.Effort = cmp.Or(req.Effort, p.Effort)
 	s := &req.Sampling
@@ -90,21 +100,42 @@ func Update(path string, change func(Set) error) error {
 }
 
 // Resolve returns the model that a name stands for, and its preset, which is zero if it has none. Any version after the name stays
-// with it. A preset never hides another model: if isModel is true of the name, only a preset for that very model counts.
-func (s Set) Resolve(asked string, isModel func(name string) bool) (model string, _ Preset) {
+// with it. A preset keeps its name if a model comes to have that too, unless its own model is not known here. That other model is
+// then NAME@VERSION or NAME~VERSION. The function known lists the NAME@VERSION of every version that this machine knows of.
+func (s Set) Resolve(asked string, known func() []string) (model string, _ Preset) {
 	name, version := split(asked)
 	preset, ok := s[name]
-	base, pinned := split(preset.Model)
-	if !ok || (base != name && isModel(name)) {
+	if !ok {
 		return asked, Preset{}
+	}
+	base, pinned := split(preset.Model)
+	if base != name {
+		refs := known()
+		has := func(prefix string) bool {
+			return slices.ContainsFunc(refs, func(ref string) bool { return strings.HasPrefix(ref, prefix) })
+		}
+		hasOwnModel := has(base+"@") || has(base+":")
+		// A version may be given with more digits than a list has.
+		namesOther := slices.ContainsFunc(refs, func(ref string) bool { return strings.HasPrefix(strings.Replace(asked, "~", "@", 1), ref) })
+		if namesOther || (!hasOwnModel && has(name+"@")) {
+			return asked, Preset{}
+		}
 	}
 	return base + cmp.Or(version, pinned), preset
 }
 
-// ContextOf returns the largest context that a model's presets name, or zero if none does.
+// RefsOf returns the NAME@VERSION of each of some models.
+func RefsOf(models []inventory.Model) (refs []string) {
+	for _, m := range models {
+		refs = append(refs, m.Name+"@"+m.Version)
+	}
+	return refs
+}
+
+// ContextOf returns the largest context that a model's presets name, or zero if none does. A preset that names no tag counts for each.
 func (s Set) ContextOf(model string) (tokens int) {
 	for _, preset := range s {
-		if base, _ := split(preset.Model); base == model {
+		if base, _ := split(preset.Model); base == model || strings.HasPrefix(model, base+":") {
 			tokens = max(tokens, preset.ContextTokens)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/presets"
-	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/child"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
@@ -24,7 +23,7 @@ import (
 // Backend returns what the chat APIs need of this process. Listing the models uses a node that is already running,
 // if that knows them all. Any other request calls chatter, which a donor answers by starting its chatter.
 func (p *Process) Backend(running monitor.Nodes, chatter func() (*node.Chatter, error)) api.Backend {
-	return backend{running, chatter, p.cfg.Log, p.chattersModels, p.llamaConfig, p.cfg.Dir.PresetsFile()}
+	return presets.Offer(backend{running, chatter, p.cfg.Log, p.chattersModels, p.llamaConfig}, p.cfg.Dir.PresetsFile())
 }
 
 type backend struct {
@@ -34,7 +33,6 @@ type backend struct {
 	// chattersModels reads the manifests of the models that the chatter has used, without starting it.
 	chattersModels func() []*manifest.Manifest
 	llamaConfig    func() llama.Config
-	presetsFile    string
 }
 
 // AsRunHere returns a model with the context and the sight that it has on this machine, or would have if it were loaded. Its
@@ -71,6 +69,7 @@ func (p *Process) chattersModels() []*manifest.Manifest {
 // lister is the part of a donor or a chatter that lists the swarm's models.
 type lister interface {
 	List(ctx context.Context) ([]inventory.Model, error)
+	Metadata() *metadata.Store
 }
 
 func (b backend) List(ctx context.Context) ([]inventory.Model, error) {
@@ -80,8 +79,20 @@ func (b backend) List(ctx context.Context) ([]inventory.Model, error) {
 	for i, m := range models {
 		models[i] = AsRunHere(m, cfg)
 	}
-	set, _ := presets.Load(b.presetsFile) // Each chat reports a file that cannot be read.
-	return append(models, listPresets(set, models)...), err
+	return models, err
+}
+
+// Known implements presets.Source.
+func (b backend) Known() (refs []string) {
+	nodes := b.running()
+	known := nodes[len(nodes)-1].(lister).Metadata()
+	for _, entry := range known.Catalog().Models {
+		refs = append(refs, entry.Name+"@"+inventory.VersionOf(entry.Manifest))
+	}
+	for _, retired := range known.Retired() {
+		refs = append(refs, inventory.FullName(retired.Manifest))
+	}
+	return refs
 }
 
 func (b backend) list(ctx context.Context) ([]inventory.Model, error) {
@@ -103,14 +114,7 @@ func (b backend) list(ctx context.Context) ([]inventory.Model, error) {
 	return models, nil
 }
 
-func (b backend) Chatter() (api.Chatter, error) {
-	set, err := durable.AwaitDescriptors(func() (presets.Set, error) { return presets.Load(b.presetsFile) })
-	if err != nil {
-		return nil, err
-	}
-	c, err := b.chatter()
-	return withPresets{c, set}, err
-}
+func (b backend) Chatter() (api.Chatter, error) { return b.chatter() }
 
 // ChatFailed logs why a chat failed, since a client that has waited long may say only that it was cut off.
 func (b backend) ChatFailed(model string, err error) {

@@ -60,6 +60,8 @@ type Forecast struct {
 	TokensPerS float64 `json:"tokens_per_s,omitzero"`
 	// Hopeless means that the model would be too slow on this machine to chat with.
 	Hopeless bool `json:"hopeless"`
+	// PresetContext, unless it is zero, is the context that presets give the model in place of the setting.
+	PresetContext int `json:"preset_context,omitzero"`
 	// Unsupported, if not empty, says why this program cannot run the model at all.
 	Unsupported string `json:"unsupported,omitzero"`
 }
@@ -103,6 +105,9 @@ func (c *Chatter) Forecast(ctx context.Context, model string) (Forecast, error) 
 	}
 	f := Forecast{Model: c.describe(m), RoomBytes: c.disk.roomFor(m, allSlices(m)), MemoryBytes: MemoryBytes()}
 	f.First = f.Model.LocalSlices <= m.Dense()
+	if contextFor := c.cfg.Llama.ContextFor; contextFor != nil && m.Engine() == manifest.EngineLlama {
+		f.PresetContext = contextFor(m.Name())
+	}
 	speed, known := c.fetcher.expectedSpeed()
 	f.BytesPerS = speed
 	f.SpeedAssumed = !known

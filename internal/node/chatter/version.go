@@ -168,11 +168,40 @@ func (r resolver) choose(ctx context.Context, model string, tried ...*manifest.M
 	if !listed && len(tried) > 0 {
 		return nil, errNoOther
 	}
+	if err := r.refuseBareName(ctx, model); err != nil {
+		return nil, err
+	}
 	m, err := r.listedManifest(ctx, model)
 	if err == nil && wasTried(m) {
 		return nil, errNoOther
 	}
 	return m, err
+}
+
+// refuseBareName returns an error if no tracker answers, and this machine knows a name only with tags. The caller can then choose
+// one of those, and need not wait a whole patience to hear that the swarm has no model without one.
+func (r resolver) refuseBareName(ctx context.Context, name string) error {
+	var known []string
+	for _, entry := range r.cfg.Metadata.Catalog().Models {
+		known = append(known, entry.Name)
+	}
+	for _, retired := range r.cfg.Metadata.Retired() {
+		known = append(known, retired.Name())
+	}
+	if slices.Contains(known, name) {
+		return nil
+	}
+	tagged := slices.DeleteFunc(known, func(other string) bool { return !strings.HasPrefix(other, name+":") })
+	if len(tagged) == 0 {
+		return nil
+	}
+	r.cfg.Inventory.Freshen(ctx)
+	if _, listed := r.cfg.Metadata.Catalog().Named(name); listed || r.cfg.Trackers.Fresh() {
+		return nil
+	}
+	slices.Sort(tagged)
+	return fmt.Errorf("%w %q, unless it is newer than this machine's list of models, which has %s",
+		trackerclient.ErrUnknownModel, name, strings.Join(slices.Compact(tagged), ", "))
 }
 
 // namedVersion returns the version that NAME@VERSION names, and fetches its manifest if the catalogue lists it.

@@ -1,4 +1,4 @@
-package main
+package presets
 
 import (
 	"fmt"
@@ -27,6 +27,23 @@ func TestANameWithoutItsTag(t *testing.T) {
 		}
 		if got := fmt.Sprintln(chooseTag(models, "m", []string{"m:Q3_K_M"})); !strings.HasSuffix(" "+got, " "+want+"\n") {
 			t.Errorf("among %s, got %q; want %q", swarm, got, want)
+		}
+	}
+}
+
+func TestANameWithoutItsTagTakesWhatWorksOffline(t *testing.T) {
+	version := func(tag, retired string, localBytes int64) inventory.Model {
+		return inventory.Model{Model: catalog.Model{Name: "m:" + tag, Bytes: 10}, Retired: retired, LocalBytes: localBytes}
+	}
+	for want, models := range map[string][]inventory.Model{
+		"m:complete":  {version("Q4_K_M", "", 1), version("complete", "", 10)},
+		"m:withdrawn": {version("Q4_K_M", "", 0), version("withdrawn", inventory.Withdrawn, 10)},
+		"m:listed":    {version("listed", "", 0), version("partial", inventory.Withdrawn, 9), version("stolen", inventory.Disowned, 10)},
+	} {
+		set := Set{"m": {Model: "m", System: "Be brief.", ContextTokens: 512}}
+		model, preset := set.Resolve("m", nil)
+		if got, preset, err := set.CompleteTag(model, preset, models); got != want || preset.System == "" || set.ContextOf(got) != 512 {
+			t.Errorf("got %s with %+v, %v; want %s with the preset and its context", got, preset, err, want)
 		}
 	}
 }
