@@ -76,10 +76,19 @@ func (a *answers) Read(p []byte) (int, error) {
 	}
 	if next.FileBytes != a.current.FileBytes || next.Version != a.current.Version {
 		next.Close()
-		return n, ErrChanged
+		return n, a.file.explainChange(next)
 	}
 	a.current = next
 	return n, nil
+}
+
+// explainChange returns the error for an answer with another version of the file. An address that was only dialled in place of a
+// slow one may have its own copy, with its own ETag, so the next request goes back to ask the usual one.
+func (f *File) explainChange(answer *Range) error {
+	if f.client.turnBack(answer.peer) {
+		return errOtherCopy
+	}
+	return ErrChanged
 }
 
 func (a *answers) Close() error { return a.current.Close() }

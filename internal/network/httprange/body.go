@@ -33,20 +33,24 @@ func (b *body) watch(limit time.Duration) (stop func() bool) {
 	return time.AfterFunc(limit, func() { b.cancel(cause) }).Stop
 }
 
-// failed forgets the redirect that led to a failed request, unless the failure says nothing against it.
-func (b *body) failed(err error) {
+// failed forgets the redirect that led to a failed request, unless the failure says nothing against it. It reports
+// whether the failure came from an address that was only dialled in place of a slow one.
+func (b *body) failed(err error) (atSubstitute bool) {
 	isLagging := errors.Is(err, errLagging)
+	isSilent := errors.Is(err, errSilent) || errors.Is(err, context.DeadlineExceeded)
 	if !errors.Is(err, context.Canceled) && !errors.Is(err, errCrowded) && !isLagging {
 		b.file.ForgetRedirect()
+		atSubstitute = !isSilent && b.file.client.turnBack(b.peer.Load())
 	}
 	// Whatever silenced this connection, such as a change of address, has probably silenced the idle ones too.
-	if errors.Is(err, errSilent) || errors.Is(err, context.DeadlineExceeded) || (isLagging && b.allowance.hurries > 0) {
+	if isSilent || (isLagging && b.allowance.hurries > 0) {
 		client := cmp.Or(b.file.client.parent, b.file.client)
 		if peer := b.peer.Load(); peer != nil {
 			client.detour.noteSilent(*peer)
 		}
 		client.Close()
 	}
+	return atSubstitute
 }
 
 // Read returns errLagging if the rest of the range should be asked for on another connection.

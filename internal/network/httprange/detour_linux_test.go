@@ -93,3 +93,39 @@ func TestASilentAddressIsAvoidedUnlessTheOtherIsDead(t *testing.T) {
 		}
 	}
 }
+
+func TestAFaultAtTheOtherAddressEndsADetour(t *testing.T) {
+	tagged := func(etag string) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) { w.Header().Set("ETag", etag); serveContents(w, r) }
+	}
+	for name, other := range map[string]http.HandlerFunc{
+		"an error":     func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) },
+		"no such file": http.NotFound,
+		"its own ETag": tagged(`"b"`),
+	} {
+		first := httptest.NewServer(tagged(`"a"`))
+		defer first.Close()
+		_, port, _ := net.SplitHostPort(first.Listener.Addr().String())
+		listener, err := net.Listen("tcp4", "127.0.0.2:"+port)
+		if err != nil {
+			t.Fatal(err)
+		}
+		second := &httptest.Server{Listener: listener, Config: &http.Server{Handler: other}}
+		second.Start()
+		defer second.Close()
+		client := NewClient(Config{})
+		defer client.Close()
+		client.cfg.Transport = client.newTransport(&net.Dialer{Resolver: twoAddresses()}, nil)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		r, err := client.Open(ctx, "http://models.example.:"+port)
+		if err != nil {
+			t.Fatal(err)
+		}
+		client.detour.noteSilent(first.Listener.Addr().String())
+		client.Close()
+		if _, err := r.ReadAt(make([]byte, 1), 0); err != nil {
+			t.Errorf("with %s at the other address: %v", name, err)
+		}
+	}
+}

@@ -56,6 +56,9 @@ type File struct {
 	// bypassedMirror means that the redirects that last led to an answer began at address.
 	bypassedMirror atomic.Bool
 
+	// answeredFrom is the address and port of the latest answer's connection. It is nil until there has been an answer.
+	answeredFrom atomic.Pointer[string]
+
 	// statedSHA256 is the hash that a server last gave for the whole file, or nil if none has.
 	statedSHA256 atomic.Pointer[[sha256.Size]byte]
 
@@ -124,6 +127,10 @@ type Range struct {
 	Route
 	FileBytes int64
 	Version   Version
+
+	// location is where the redirects led, and peer is the other end of the connection. Either may be nil.
+	location *url.URL
+	peer     *string
 }
 
 // Version holds the ETag or modification time by which a server identifies a
@@ -192,7 +199,9 @@ func (f *File) getOnce(ctx context.Context, offset, length int64, hurries int) (
 	began := time.Now()
 	defer func() {
 		if err != nil {
-			b.failed(err)
+			if atSubstitute := b.failed(err); atSubstitute && errors.Is(err, ErrRefused) {
+				err = errOtherCopy
+			}
 			b.Close()
 		}
 	}()
@@ -203,7 +212,7 @@ func (f *File) getOnce(ctx context.Context, offset, length int64, hurries int) (
 		return nil, err
 	}
 	b.from = resp.Body
-	r := &Range{ReadCloser: b, Route: route, Version: versionOf(resp.Header)}
+	r := &Range{ReadCloser: b, Route: route, Version: versionOf(resp.Header), location: f.lastLocation(), peer: b.peer.Load()}
 	first := int64(-1)
 	var last int64
 	switch {
@@ -220,6 +229,7 @@ func (f *File) getOnce(ctx context.Context, offset, length int64, hurries int) (
 		return nil, ErrNoRanges
 	}
 	b.left = last + 1 - first
+	f.answeredFrom.Store(cmp.Or(r.peer, new(string)))
 	f.slots.answered()
 	if isDirect {
 		f.slots.pace.answeredAfter(time.Since(began))
@@ -321,6 +331,7 @@ func (f *File) mirrorIsBusy() bool {
 // It turns from the one that answered last, so several wrong answers at once count as one.
 func (f *File) SentWrongBytes() {
 	f.mirrorFailed.Store(!f.bypassedMirror.Load())
+	f.client.turnBack(f.answeredFrom.Load())
 	f.ForgetRedirect()
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 )
 
-// readTries is how many times a server is tried that says it is busy, or has not been read from yet. The wait is minWait at
+// readTries is how many times a server is tried that has not been read from yet, but says it is busy. The wait is minWait at
 // first and then twice as long each time, about two minutes in all.
 const readTries = 9
 
@@ -33,15 +34,20 @@ const PieceBytes = 64 << 10
 // ErrChanged reports a file that was replaced while it was being read.
 var ErrChanged = errors.New("the file changed on its server while it was being read")
 
-var errStopped = errors.New("the download was stopped")
+var (
+	errStopped   = errors.New("the download was stopped")
+	errOtherCopy = errors.New("the web server is slow to answer, and its other address does not have the same file")
+)
 
 // A Reader reads a File as if it were on a disk, and retries after temporary failures. It fails with
 // ErrChanged as soon as the server shows that the file has changed since it was opened.
 type Reader struct {
-	ctx          context.Context
-	file         *File
-	bytes        int64
-	version      Version
+	ctx     context.Context
+	file    *File
+	bytes   int64
+	version Version
+	// location is where the redirects led when version was given, or is nil.
+	location     *url.URL
 	statedSHA256 *[sha256.Size]byte
 	// announced means that Config.Retrying has been told of the present outage.
 	announced atomic.Bool
@@ -57,25 +63,49 @@ func (c *Client) Open(ctx context.Context, address string) (*Reader, error) {
 }
 
 func (f *File) open(ctx context.Context) (*Reader, error) {
-	hasWorked := f.lastLocation() != nil
+	hasWorked := f.answeredFrom.Load() != nil
 	f.ForgetRedirect()
 	r := &Reader{ctx: ctx, file: f}
-	for failures := 1; ; failures++ {
+	var down outage
+	for {
 		err := r.measure()
 		if err == nil {
 			return r, nil
 		}
 		tries := firstTries
-		if hasWorked || errors.Is(err, ErrBusy) || errors.Is(err, syscall.EHOSTUNREACH) {
+		if errors.Is(err, ErrBusy) || errors.Is(err, syscall.EHOSTUNREACH) {
 			tries = readTries
 		}
-		if failures >= tries || isPermanent(err) {
-			return nil, err
+		if hasWorked {
+			err = r.waitOut(&down, err)
+		} else if down.failures++; down.failures < tries && !isPermanent(err) {
+			err = r.rest(down.failures)
 		}
-		if err := r.rest(failures); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
+}
+
+// An outage is a series of failures of a server that has been read from.
+type outage struct {
+	failures int
+	since    time.Time
+}
+
+// waitOut adds a failure to an outage, and returns nil when it is time to try again. Otherwise it returns why that is of no use.
+func (r *Reader) waitOut(o *outage, err error) error {
+	if o.failures++; o.failures == 1 {
+		o.since = time.Now()
+	}
+	asksForTooLong := r.file.wait() > maxWait
+	if asksForTooLong || time.Since(o.since) > maxOutage || isPermanent(err) || r.ctx.Err() != nil {
+		return err
+	}
+	if retrying := r.file.client.cfg.Retrying; o.failures > outageTries && retrying != nil && !r.announced.Swap(true) {
+		retrying(err)
+	}
+	return r.rest(min(o.failures, outageTries))
 }
 
 // measure finds the file's length and version, by requesting its first byte.
@@ -87,6 +117,7 @@ func (r *Reader) measure() error {
 	defer first.Close()
 	r.bytes = first.FileBytes
 	r.version = first.Version
+	r.location = first.location
 	r.statedSHA256 = r.file.statedSHA256.Load()
 	_, err = io.Copy(io.Discard, first)
 	return err
@@ -108,11 +139,15 @@ func (r *Reader) rest(failures int) error {
 func (r *Reader) Name() string { return r.file.address.String() }
 
 // StrongVersion returns a text that changes whenever the file does, or "" if its server promises no such thing.
+// An ETag speaks only for the address that gave it. That address's query is left out, since it may be a signature that expires.
 func (r *Reader) StrongVersion() string {
-	if !r.version.strong() {
+	switch {
+	case !r.version.strong() || r.location == nil:
 		return ""
+	case r.location == r.file.address:
+		return r.version.etag
 	}
-	return r.version.etag
+	return r.location.Host + r.location.EscapedPath() + " " + r.version.etag
 }
 
 // Size returns the file's length.
@@ -139,32 +174,18 @@ func (r *Reader) CheckUnchanged() (conclusive bool, err error) {
 // ReadAt implements io.ReaderAt with one request, if all goes well. After a failure it asks only for the rest.
 func (r *Reader) ReadAt(p []byte, offset int64) (n int, err error) {
 	want := int(max(min(int64(len(p)), r.bytes-offset), 0))
-	var failingSince time.Time
-	for failures := 0; n < want; {
+	var down outage
+	for n < want {
 		got, err := r.readOnce(p[n:want], offset+int64(n))
 		n += got
 		if got > 0 {
-			failures = 0
+			down = outage{}
 			r.announced.Store(false)
 		}
 		if err == nil {
 			continue
 		}
-		if failures++; failures == 1 {
-			failingSince = time.Now()
-		}
-		staysBusy := failures >= readTries && errors.Is(err, ErrBusy)
-		if staysBusy || time.Since(failingSince) > maxOutage || isPermanent(err) || r.ctx.Err() != nil {
-			return n, err
-		}
-		rests := failures
-		if !errors.Is(err, ErrBusy) && failures > outageTries {
-			rests = outageTries
-			if retrying := r.file.client.cfg.Retrying; retrying != nil && !r.announced.Swap(true) {
-				retrying(err)
-			}
-		}
-		if err := r.rest(rests); err != nil {
+		if err := r.waitOut(&down, err); err != nil {
 			return n, err
 		}
 	}
@@ -188,7 +209,7 @@ func (r *Reader) readOnce(p []byte, offset int64) (int, error) {
 	}
 	defer answer.Close()
 	if answer.FileBytes != r.bytes || answer.Version != r.version {
-		return 0, fmt.Errorf("%s: %w", r.Name(), ErrChanged)
+		return 0, fmt.Errorf("%s: %w", r.Name(), r.file.explainChange(answer))
 	}
 	received := r.file.client.cfg.Received
 	if received == nil {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -135,5 +136,51 @@ func TestAReaderAsksOnlyForWhatItIsAllowed(t *testing.T) {
 	got := make([]byte, len(contents))
 	if _, err := r.ReadAt(got, 0); err != nil || string(got) != contents {
 		t.Errorf("got %q and %v", got, err)
+	}
+}
+
+func TestAnOutageThatIsAnsweredWith503IsWaitedOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var downUntil time.Time
+		client := NewClient(Config{Transport: roundTripFunc(func(r *http.Request) (*http.Response, error) {
+			w := httptest.NewRecorder()
+			if time.Now().Before(downUntil) {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			} else {
+				serveContents(w, r)
+			}
+			return w.Result(), nil
+		})})
+		const address = "https://example.org/m.gguf"
+		r := mustOpen(t, client, address)
+		downUntil = time.Now().Add(maxOutage / 2)
+		if _, err := r.ReadAt(make([]byte, 1), 0); err != nil {
+			t.Error(err)
+		}
+		downUntil = time.Now().Add(maxOutage / 2)
+		mustOpen(t, client, address)
+		downUntil = time.Now().Add(2 * maxOutage)
+		if _, err := r.ReadAt(make([]byte, 1), 0); !errors.Is(err, ErrBusy) {
+			t.Errorf("a longer outage gave %v", err)
+		}
+	})
+}
+
+func TestAnETagSpeaksOnlyForTheAddressThatGaveIt(t *testing.T) {
+	var target atomic.Value
+	address := addressOf(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == resolvedFile {
+			http.Redirect(w, r, target.Load().(string), http.StatusFound)
+			return
+		}
+		w.Header().Set("ETag", `"a"`)
+		serveContents(w, r)
+	})
+	versionAt := func(path string) string {
+		target.Store(path)
+		return mustOpen(t, NewClient(Config{}), address).StrongVersion()
+	}
+	if old, signedAgain, other := versionAt("/old?sign=1"), versionAt("/old?sign=2"), versionAt("/new"); old == "" || old != signedAgain || old == other {
+		t.Errorf("the versions are %q, %q and %q", old, signedAgain, other)
 	}
 }
