@@ -38,6 +38,8 @@ type webServer struct {
 	wrongSlices map[uint32]int
 	// backoffUntil is the time before which the server is not contacted, because it sent wrong bytes.
 	backoffUntil time.Time
+	// wrongAt is when the server last sent wrong bytes.
+	wrongAt time.Time
 }
 
 // webLink is a session with a web server.
@@ -172,6 +174,22 @@ func (x webServers) excuse(f *fetch) {
 	}
 }
 
+// forgive ends the backoff from a server that has sent wrong bytes, if that has lasted a third of the patience of a user who waits.
+// The server may have been fixed, and a longer backoff would fail a fetch that never asked it.
+func (x webServers) forgive(f *fetch) {
+	const triesInPatience = 3
+	s := x.web[f.missing[0].Model]
+	if s == nil || !f.userWaits() || time.Since(s.wrongAt) < x.cfg.Patience/triesInPatience {
+		return
+	}
+	s.backoffUntil = time.Time{}
+	for _, ref := range f.missing {
+		if s.wrongSlices[ref.Index] > 0 {
+			x.sched.FromWeb.Withhold(ref, 0)
+		}
+	}
+}
+
 // statedWait returns how much longer a model's web server has asked to be left alone, if that is worth waiting out.
 func (x webServers) statedWait(model manifest.ModelID) time.Duration {
 	if s := x.web[model]; s != nil && s.Server != nil {
@@ -256,6 +274,7 @@ func (l *webLink) sentWrongBytes(ref manifest.Ref, err error) {
 	}
 	s.failed(l.x, err)
 	s.ForgetRedirects()
+	s.wrongAt = time.Now()
 	repeats := s.wrongSlices[ref.Index]
 	s.wrongSlices[ref.Index]++
 	if repeats > 0 {
