@@ -2,7 +2,11 @@
 
 package test
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+	"time"
+)
 
 func TestRunWithALinkSavesTheLimitsThatItIsGiven(t *testing.T) {
 	t.Parallel()
@@ -29,4 +33,22 @@ func TestConfigShowsTheLimitAtWhichARunningSeedHasStopped(t *testing.T) {
 		t.Fatalf("the settings are %v", status.Settings)
 	}
 	eventually(t, "config says that the seed has stopped", func() bool { return s.operator.config().Traffic.Paused != "" })
+}
+
+func TestRunWithALinkSavesQuietHoursThatCoverTheSavedOnes(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := newMachine(t)
+	// None of these ranges has the present hour, or the next.
+	hours := func(from, to int) string {
+		return fmt.Sprintf("%02d:00-%02d:00", (time.Now().Hour()+from)%24, (time.Now().Hour()+to)%24)
+	}
+	narrow, wide, other := hours(6, 7), hours(4, 12), hours(14, 15)
+	m.run("config", "quiet-hours", narrow)
+	for _, typed := range []string{wide, other} {
+		m.run("run", s.invite.String(), model, "hello", "--max-tokens", "1", "--quiet-hours", typed)
+		if saved := m.config().Settings["quiet-hours"]; saved != wide {
+			t.Errorf("after %s, the saved hours are %s", typed, saved)
+		}
+	}
 }

@@ -220,12 +220,15 @@ func (env *environment) typedLimits() []string {
 		"headroom":        typed.limits.Headroom > saved.node.limits.Headroom,
 		"memory":          isLower(int64(typed.engine.memory), int64(saved.node.engine.memory)),
 		"max-connections": isLower(int64(typed.maxConnections), int64(cmp.Or(saved.node.maxConnections, usualConnections))),
-		"quiet-hours":     env.given["quiet-hours"] != "" && !flags.Changed("quiet-hours"),
+		"quiet-hours":     env.given["quiet-hours"] != "" && typed.limits.QuietHours.Cover(saved.node.limits.QuietHours),
 		"no-relay":        typed.noRelay,
 		"no-lan":          typed.noLAN,
 		"no-idle-fetch":   typed.limits.NoIdleFetch,
 		"no-fill":         typed.limits.NoFill,
 		"private":         typed.private,
+	}
+	if slices.Contains(env.typedSettings, "quiet-hours") && !isStricter["quiet-hours"] {
+		env.note("These quiet hours hold for this chat alone, since they leave out some of the saved ones. `kestrel config quiet-hours` changes those.")
 	}
 	for name, limit := range typed.caps() {
 		isStricter[name] = isLower(limit, saved.node.caps()[name])

@@ -20,20 +20,28 @@ const (
 	maxRedirects   = 5
 )
 
-// siteForm matches a web site's name, with or without https:// before it and a path after it.
-var siteForm = regexp.MustCompile(`(?i)^(?:https://)?([\pL\d-]+(?:(?:\.[\pL\d-]+)+(?::\d+)?|:\d+)(?:/[\w./~-]*)?)$`)
+// siteForm matches a web site's name, with or without a scheme before it and the rest of a page's address after it. It captures the
+// name and the path.
+var siteForm = regexp.MustCompile(`(?i)^(?:https?://)?([\pL\d-]+(?:(?:\.[\pL\d-]+)+(?::\d+)?|:\d+)(?:/[\pL\w./~%+-]*)?)(?:[?#]\S*)?$`)
+
+// pageName matches the last part of a path, if that is a page and no folder.
+var pageName = regexp.MustCompile(`(?i)/[^/]*\.(html?|php)$`)
 
 // inviteStart matches the start of an invite, such as a link that was cut short still has.
-var inviteStart = regexp.MustCompile(`(?i)(^|/)kestrel\d[\w-]{8}`)
+var inviteStart = regexp.MustCompile(`(?i)(^|[/#?=])kestrel\d[\w-]{8}`)
 
-// Site returns the address of the web site that a text names, if it is no invite or link.
+// Site returns the address of the web site that a text names, if it is no invite or link. The text may be as a browser or a
+// sentence has it. The site is asked over HTTPS, whatever the text says.
 func Site(text string) (site *url.URL, ok bool) {
-	found := siteForm.FindStringSubmatch(strings.TrimSpace(text))
-	if found == nil || inviteStart.MatchString(found[1]) {
+	text = strings.TrimRight(strings.TrimLeft(strings.TrimSpace(text), `<("'“‘`), `>)"'”’.,;!`)
+	found := siteForm.FindStringSubmatch(text)
+	if found == nil || inviteStart.MatchString(text) {
 		return nil, false
 	}
-	site, err := url.Parse("https://" + found[1])
-	return site, err == nil
+	site, err := url.Parse("https://" + pageName.ReplaceAllString(found[1], "/"))
+	// That is what remains of a link to a share, if its invite is cut off.
+	isCutLink := err == nil && strings.HasPrefix(text, "http://") && site.Port() != ""
+	return site, err == nil && !isCutLink
 }
 
 // Fetch returns the public invite that a swarm's web site offers. Whoever gave it would choose the swarm's key, so it comes only

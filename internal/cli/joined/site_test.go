@@ -13,7 +13,9 @@ import (
 func TestOnlyASitesNameIsTakenForASite(t *testing.T) {
 	for text, want := range map[string]string{
 		" Example.org\n": "https://Example.org", "https://example.org/swarm/": "https://example.org/swarm/", "kestrel.example:8443": "https://kestrel.example:8443",
-		"http://example.org": "", "tiny": "", "kestrel2abcdefghij": "", "https://example.org/kestrel2abcdefghij": "", "me@example.org": "",
+		"https://example.org/?ref=forum": "https://example.org/", "example.org#join": "https://example.org", "https://example.org/swarm/index.html": "https://example.org/swarm/",
+		"http://example.org": "https://example.org", "<example.org>.": "https://example.org", "https://example.org/#kestrel2abcdefghij": "",
+		"http://example.org:4100/": "", "tiny": "", "kestrel2abcdefghij": "", "https://example.org/kestrel2abcdefghij": "", "me@example.org": "",
 	} {
 		if site, ok := Site(text); ok != (want != "") || (ok && site.String() != want) {
 			t.Errorf("%q gives %v, want %q", text, site, want)

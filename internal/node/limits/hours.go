@@ -65,6 +65,16 @@ func (s span) contains(minute int) bool {
 	return s.from <= minute && minute < s.to
 }
 
+// Cover reports whether every minute of some other hours is within these.
+func (h Hours) Cover(other Hours) bool {
+	for minute := range minutesPerDay {
+		if t := (time.Time{}).Add(time.Duration(minute) * time.Minute); other.Contain(t) && !h.Contain(t) {
+			return false
+		}
+	}
+	return true
+}
+
 // Contain reports whether t is within the hours.
 func (h Hours) Contain(t time.Time) bool {
 	now := minuteOf(t)
