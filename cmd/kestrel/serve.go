@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/localfiles"
+	"github.com/kestrel-commons/kestrel/internal/cli/presets"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/httpd"
@@ -36,7 +37,7 @@ data folder work through it, and use its settings. If this machine has not joine
 invite.
 
 With --file, serve offers complete GGUF files on this machine instead, each under its file's name, and joins no
-swarm. --mmproj is then the projector of the first.`,
+swarm. Other commands do not work through it then. --mmproj is the projector of the first file.`,
 		Example: "  kestrel serve\n  kestrel serve --http 0.0.0.0:8080 --api-key SECRET\n  kestrel serve --http localhost:11434   # in Ollama's place",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -66,7 +67,7 @@ func declareAPIFlags(env *environment, cmd *cobra.Command) {
 
 // serveFiles serves the chat page and the chat APIs for local files, until the command is stopped.
 func serveFiles(ctx context.Context, env *environment, paths []string) error {
-	models, err := localfiles.Open(paths, env.node.engine.llamaConfig(env.daemonLog()))
+	models, err := localfiles.Open(paths, env.llamaWithPresets(env.daemonLog()))
 	if err != nil {
 		return err
 	}
@@ -86,7 +87,7 @@ func serveFiles(ctx context.Context, env *environment, paths []string) error {
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Files(talkers, mux))
 	monitor.Mount(mux, monitor.Always())
-	httpd.MountAPIs(mux, models)
+	httpd.MountAPIs(mux, presets.Offer(models, env.dir.PresetsFile()))
 	server, err := env.http.listen(volunteerHTTP, mux)
 	if err != nil {
 		return err
