@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -22,9 +23,22 @@ func TestWhereDonorsAreEnrolledOnlyMostOfThemBearASeedOut(t *testing.T) {
 	} {
 		began := time.Now()
 		tracker := certainty{doubtsSeedsUntil: began.Add(maxCatchUpTime)}
-		w := witnesses{caughtUp: true, seeds: make([]wire.PeerID, 1), donors: 10, counted: c.counted, enrolled: 5, takenOver: c.takenOver}
+		w := witnesses{caughtUp: true, seed: true, donors: 10, counted: c.counted, enrolled: 5, takenOver: c.takenOver}
 		if got := tracker.sure(began.Add(c.after), w); got != c.want {
 			t.Errorf("%s: sure is %v", name, got)
+		}
+	}
+}
+
+func TestASpareSeedIsNotTheOperators(t *testing.T) {
+	first, spare, rekeyed := wire.PeerID{1}, wire.PeerID{2}, wire.PeerID{3}
+	c := catalog.Catalog{
+		Seeds:     []wire.PeerID{first, spare, rekeyed},
+		SeedAddrs: map[wire.PeerID]string{first: "server:4101", spare: "spare:4101", rekeyed: "server:4101"},
+	}
+	for id, want := range map[wire.PeerID]bool{first: true, spare: false, rekeyed: true} {
+		if got := isOperatorsSeed(c, id); got != want {
+			t.Errorf("the seed at %s is the operator's: %v", c.SeedAddrs[id], got)
 		}
 	}
 }

@@ -4,63 +4,92 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// claimTime is for how long one network's claims are believed. Its catalogue must have arrived by then, or the frame is given up.
-const claimTime = wire.Lease + wire.Silence
+const (
+	// claimTime is how long one network has to deliver its catalogue. By then the frame has been given up.
+	claimTime = wire.Lease + wire.Silence
+	// maxClaims bounds the memory of claims.
+	maxClaims = 1024
+)
 
-// claims follows the peers that say they have a newer catalogue than the tracker, and have yet to deliver it.
-// Such a claim is only a number, so each network is heard out once for each of the tracker's versions. The word of
-// manyNetworks stands for as long as they keep it up, since their catalogues may be holding each other up on the tracker's link.
+// claims follows the networks in which a peer has said that it has a newer catalogue than the tracker. Such a claim is only a
+// number, so each network is heard out once for each of the tracker's versions. Their catalogues may be holding each other up
+// on the tracker's link, so each that is still owed gives all of them more time, and manyNetworks are heard for as long as they insist.
 type claims struct {
-	// pending holds the sessions that have made a claim, with the version that each has named.
-	pending map[*session]uint64
-	// version is the tracker's version to which the fields below apply.
+	// version is the tracker's version, to which the claims apply.
 	version uint64
-	// firstAt is when each network first made a claim. It has at most maxClaimingNetworks entries.
-	firstAt map[netip.Prefix]time.Time
-	// believedAt is when a claim was last believed.
-	believedAt time.Time
+	made    map[netip.Prefix]*claim
 }
 
-// maxClaimingNetworks bounds the memory of claims. Further networks are believed only together with manyNetworks.
-const maxClaimingNetworks = 1024
+type claim struct {
+	// version is the highest version that has been claimed.
+	version uint64
+	// firstAt is when the claim was made, and lastAt is when it was last repeated, as it is with each new session.
+	firstAt, lastAt time.Time
+	delivered       bool
+}
 
-// note records that a peer says that it has a version of the catalogue.
-func (c *claims) note(s *session, version uint64) {
-	if c.pending == nil {
-		c.pending = make(map[*session]uint64)
+// note records that a peer says that it has a newer version of the catalogue.
+func (c *claims) note(now time.Time, subnet netip.Prefix, version uint64) {
+	if c.made == nil {
+		c.made = make(map[netip.Prefix]*claim)
 	}
-	c.pending[s] = version
+	if c.made[subnet] == nil && len(c.made) < maxClaims {
+		c.made[subnet] = &claim{firstAt: now}
+	}
+	if made := c.made[subnet]; made != nil {
+		made.version = max(made.version, version)
+		made.lastAt = now
+	}
 }
 
 // settle records that a peer has delivered a catalogue, whatever came of it.
-func (c *claims) settle(s *session) { delete(c.pending, s) }
+func (c *claims) settle(subnet netip.Prefix) {
+	if made := c.made[subnet]; made != nil {
+		made.delivered = true
+	}
+}
 
 // stand reports whether a catalogue that is newer than the given version may be on its way. It must be called at every tick.
 func (c *claims) stand(now time.Time, version uint64) bool {
-	if version != c.version || c.firstAt == nil {
-		*c = claims{pending: c.pending, version: version, firstAt: make(map[netip.Prefix]time.Time)}
-	}
-	claiming := make(map[netip.Prefix]bool)
-	for s, claimed := range c.pending {
-		sending := now.Sub(s.progressAt) <= wire.Silence
-		switch {
-		case claimed <= version || !s.current:
-			delete(c.pending, s)
-		case s.inTouch(now) || sending:
-			claiming[s.conn.Subnet()] = true
+	insisting := 0
+	var newestAt time.Time
+	for subnet, made := range c.made {
+		if made.version <= version || (version != c.version && made.delivered) {
+			delete(c.made, subnet)
+			continue
+		}
+		// A peer whose frame has been given up needs a while to come back with it.
+		if made.delivered || now.Sub(made.lastAt) > 2*claimTime {
+			continue
+		}
+		insisting++
+		if made.firstAt.After(newestAt) {
+			newestAt = made.firstAt
 		}
 	}
-	for network := range claiming {
-		if _, known := c.firstAt[network]; !known && len(c.firstAt) < maxClaimingNetworks {
-			c.firstAt[network] = now
-		}
-		if len(claiming) >= manyNetworks || now.Sub(c.firstAt[network]) < claimTime {
-			c.believedAt = now
-		}
+	c.version = version
+	return insisting >= manyNetworks || now.Sub(newestAt) < time.Duration(insisting)*claimTime
+}
+
+// takeCatalogFrom takes a catalogue that a peer has sent, which settles its network's claim.
+func (t *Tracker) takeCatalogFrom(conn network.Conn, m *wire.Catalog) error {
+	err := t.takeCatalog(m)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.certainty.claims.settle(conn.Subnet())
+	return err
+}
+
+// noteStrangersClaim records the version that a refused peer says it has. A restored tracker refuses those whose invites it does
+// not know yet. Anybody can be such a peer, so one is believed only until the tracker has first been sure.
+func (t *Tracker) noteStrangersClaim(conn network.Conn, version uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if version > t.state.CatalogVersion && !t.certainty.hasBeenSure {
+		t.certainty.claims.note(time.Now(), conn.Subnet(), version)
 	}
-	// A peer whose session has failed under a long catalogue comes back with it.
-	return now.Sub(c.believedAt) < wire.Silence
 }

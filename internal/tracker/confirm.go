@@ -1,9 +1,9 @@
 package tracker
 
 import (
-	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -17,12 +17,8 @@ type certainty struct {
 	doubtsSeedsUntil time.Time
 	// wokeAt is when the tracker last noticed that it had stood still for long.
 	wokeAt time.Time
-	// metSeeds lists the seeds that have been in touch since the tracker started, and are still listed.
-	metSeeds []wire.PeerID
-	// donorsWithSeeds is how many donors were in touch when the seeds' word last counted, since the tracker started or woke.
-	donorsWithSeeds int
-	// recent has the number of donors at each tick of the last wire.Silence, oldest first.
-	recent []count
+	// hasBeenSure means that the tracker has confirmed some catalogue since it started.
+	hasBeenSure bool
 	// hadMostEnrolled means that most of the enrolled donors have been in touch at once, or that none was enrolled.
 	hadMostEnrolled bool
 	claims          claims
@@ -37,14 +33,12 @@ type certainty struct {
 type witnesses struct {
 	// caughtUp means that the donors have had their time to reconnect.
 	caughtUp bool
-	// seeds lists the seeds that are in touch and have no newer catalogue, and listedSeeds those of the catalogue.
-	seeds, listedSeeds []wire.PeerID
+	// seed means that the operator's own seed is in touch, and has no newer catalogue.
+	seed bool
 	// donors counts the donors that are in touch, counted those whose copies count, and networks the networks that those are in.
 	donors, counted, networks int
 	// enrolled is how many donors the catalogue enrols.
 	enrolled int
-	// onlyTracker means that the catalogue lists this tracker and no other, so that every change is sent here or to its donors.
-	onlyTracker bool
 	// takenOver means that a successor signs the catalogue.
 	takenOver bool
 }
@@ -61,27 +55,7 @@ func (w witnesses) standForSwarm() bool {
 func (w witnesses) lackMostEnrolled() bool { return w.enrolled > 0 && 2*w.counted <= w.enrolled }
 
 // noteWaking records that the tracker has stood still. Its sessions may have died meanwhile, which takes wire.Silence to show.
-func (c *certainty) noteWaking(now time.Time) {
-	c.wokeAt = now
-	c.donorsWithSeeds = 0
-}
-
-// hasEverySeed reports whether there is a seed, and every one that the tracker has met is in touch. Each has a copy of the operator's
-// folder, and nothing says in which of them the operator signs.
-func (c *certainty) hasEverySeed(w witnesses) bool {
-	c.metSeeds = slices.DeleteFunc(slices.Clone(w.listedSeeds), func(id wire.PeerID) bool {
-		return !slices.Contains(c.metSeeds, id) && !slices.Contains(w.seeds, id)
-	})
-	return len(w.seeds) > 0 && len(w.seeds) >= len(c.metSeeds)
-}
-
-// mostDonorsLately returns the most donors that were in touch within wire.Silence. A donor's silence shows sooner than that of
-// a seed which has gone with it.
-func (c *certainty) mostDonorsLately(now time.Time, donors int) int {
-	c.recent = slices.DeleteFunc(c.recent, func(past count) bool { return now.Sub(past.at) > wire.Silence })
-	c.recent = append(c.recent, count{now, donors})
-	return slices.MaxFunc(c.recent, func(a, b count) int { return a.presence - b.presence }).presence
-}
+func (c *certainty) noteWaking(now time.Time) { c.wokeAt = now }
 
 // sure reports whether the catalogue is confirmed. It must be called at every tick.
 func (c *certainty) sure(now time.Time, w witnesses) bool {
@@ -95,14 +69,8 @@ func (c *certainty) sure(now time.Time, w witnesses) bool {
 	}
 	// A successor began from what a few members told it, so no wait makes its word good.
 	doubtsSeed := now.Before(c.doubtsSeedsUntil) || (w.takenOver && !c.hadMostEnrolled)
-	bySeed := c.hasEverySeed(w) && !doubtsSeed
-	if mostDonors := c.mostDonorsLately(now, w.donors); bySeed {
-		c.donorsWithSeeds = mostDonors
-	}
-	// Donors that have gone with a seed may be beyond a cut, where they take its changes.
-	lostNoDonor := c.donorsWithSeeds > 0 && w.donors >= c.donorsWithSeeds
-	hearsEveryChange := lostNoDonor && (w.onlyTracker || len(w.seeds) > 0)
-	if hearsEveryChange || w.standForSwarm() {
+	bySeed := w.seed && !doubtsSeed
+	if w.standForSwarm() {
 		c.hadDonorsAt = now
 	}
 	// A donor that only reconnects is not lost.
@@ -113,13 +81,10 @@ func (c *certainty) sure(now time.Time, w witnesses) bool {
 func (t *Tracker) confirmCatalog(now time.Time) {
 	c := t.cfg.Metadata.Catalog()
 	w := witnesses{
-		caughtUp: t.state.Ready, networks: t.index.Counted().Networks(), enrolled: t.enrolled, listedSeeds: c.Seeds,
-		onlyTracker: len(c.Trackers) == 1 && c.Trackers[0].ID == t.id, takenOver: c.Appointment != nil,
+		caughtUp: t.state.Ready, networks: t.index.Counted().Networks(), enrolled: t.enrolled, takenOver: c.Appointment != nil,
 	}
 	for seed := range t.index.Seeds() {
-		if t.sessions[seed.ID].version <= t.state.CatalogVersion {
-			w.seeds = append(w.seeds, seed.ID)
-		}
+		w.seed = w.seed || (isOperatorsSeed(c, seed.ID) && t.sessions[seed.ID].version <= t.state.CatalogVersion)
 	}
 	for _, p := range t.index.Donors() {
 		if p.Quiet() {
@@ -133,7 +98,14 @@ func (t *Tracker) confirmCatalog(now time.Time) {
 	unrivalled := t.cfg.Metadata.Rival() == nil || t.cfg.Metadata.RivalIsRetired()
 	outdated := t.certainty.claims.stand(now, t.state.CatalogVersion)
 	t.setConfirmed(t.certainty.sure(now, w) && unrivalled && !outdated)
+	t.certainty.hasBeenSure = t.certainty.hasBeenSure || t.state.CatalogConfirmed
 	t.tellOfConfirmation()
+}
+
+// isOperatorsSeed reports whether a seed is the first in the catalogue, or has taken that one's address. Any other is a spare, which
+// hears of the operator's changes only from the swarm.
+func isOperatorsSeed(c catalog.Catalog, id wire.PeerID) bool {
+	return len(c.Seeds) > 0 && c.SeedAddrs[id] == c.SeedAddrs[c.Seeds[0]]
 }
 
 // tellOfConfirmation feeds Confirmations. It must be called whenever the state's version changes, or becomes confirmed.

@@ -1,16 +1,11 @@
 package tracker_test
 
 import (
-	"crypto/ed25519"
-	"errors"
 	"io"
-	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/model/metadata"
-	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -104,10 +99,11 @@ func TestNothingIsConfirmedWhileANewerCatalogueMayBeArriving(t *testing.T) {
 		after    time.Duration
 		want     bool
 	}{
-		"a claim is heard out":                  {1, false, 170 * time.Second, false},
-		"a few networks are not heard for ever": {3, false, 4 * time.Minute, true},
-		"many are":                              {8, false, 10 * time.Minute, false},
-		"a claim that proves empty is over":     {8, true, time.Minute, true},
+		"a claim is heard out":              {1, false, 170 * time.Second, false},
+		"one network is not heard for ever": {1, false, 4 * time.Minute, true},
+		"several share the link":            {3, false, 6 * time.Minute, false},
+		"nor are those heard for ever":      {3, false, 7 * time.Minute, true},
+		"a claim that proves empty is over": {8, true, time.Minute, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, Restored: true})
@@ -128,73 +124,17 @@ func TestNothingIsConfirmedWhileANewerCatalogueMayBeArriving(t *testing.T) {
 	}
 }
 
-// withSeeds returns metadata whose catalogue lists the first peers as seeds, and the tracker under test.
-func withSeeds(t *testing.T, seeds int) *metadata.Store {
-	var ids []wire.PeerID
-	for n := range seeds {
-		ids = append(ids, hello(1+n, wire.Seed).Self.ID)
-	}
-	self := wire.Peer{ID: wire.PeerID(trackerKey.Public().(ed25519.PublicKey)), Addrs: []string{"192.0.2.1:4100"}}
-	folder, err := publish.Init(filepath.Join(t.TempDir(), "operator"), []wire.Peer{self}, ids)
-	if err != nil {
-		t.Fatal(err)
-	}
-	snapshot, snapshotErr := folder.Snapshot()
-	invite, inviteErr := folder.Invite()
-	meta, err := metadata.Open(t.TempDir(), invite)
-	if err == nil {
-		_, err = meta.Offer(snapshot.Envelope)
-	}
-	if err := errors.Join(snapshotErr, inviteErr, err); err != nil {
-		t.Fatal(err)
-	}
-	return meta
-}
-
-func TestOneOfTwoSeedsConfirmsOnlyIfNoDonorHasGoneWithTheOther(t *testing.T) {
-	for name, c := range map[string]struct {
-		donors, staying int
-		want            bool
-	}{
-		"a spare site is cut off":             {3, 0, false},
-		"it is cut off with a donor":          {3, 1, false},
-		"a seed stops":                        {3, 3, true},
-		"a seed stops in a swarm of no donor": {0, 0, false},
-	} {
-		meta := withSeeds(t, 2)
-		synctest.Test(t, func(t *testing.T) {
-			tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
-			tr.Step()
-			alive := []io.Writer{join(t, tr, 1, hello(1, wire.Seed))}
-			for n := range c.donors {
-				alive = append(alive, join(t, tr, 3+n, vouched(3+n)))
-			}
-			runFor(tr, time.Second, alive)
-			beforeMeeting := confirmsTo(t, tr, 100)
-			runFor(tr, time.Minute, append(alive, join(t, tr, 2, hello(2, wire.Seed))))
-			runFor(tr, time.Minute, alive[:1+c.staying])
-			if got := confirmsTo(t, tr, 101); !beforeMeeting || got != c.want {
-				t.Errorf("%s: confirmed is %v at first, and %v in the end", name, beforeMeeting, got)
-			}
-		})
-	}
-}
-
-func TestTheOnlyTrackerStopsConfirmingIfDonorsGoWithItsSeed(t *testing.T) {
+func TestAFewDonorsConfirmNothingOnceTheSeedHasGone(t *testing.T) {
 	meta, _ := published(t)
-	for staying, want := range map[int]bool{1: false, 3: false, 4: true} {
-		synctest.Test(t, func(t *testing.T) {
-			tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
-			tr.Step()
-			var alive []io.Writer
-			for n := range 4 {
-				alive = append(alive, join(t, tr, 2+n, vouched(2+n)))
-			}
-			runFor(tr, time.Minute, append(alive, join(t, tr, 1, hello(1, wire.Seed))))
-			runFor(tr, time.Minute, alive[:staying])
-			if got := confirmsTo(t, tr, 100); got != want {
-				t.Errorf("with %d of 4 donors, confirmed is %v", staying, got)
-			}
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
+		tr.Step()
+		donor := []io.Writer{join(t, tr, 2, vouched(2))}
+		runFor(tr, time.Minute, append(donor, join(t, tr, 1, hello(1, wire.Seed))))
+		before := confirmsTo(t, tr, 100)
+		runFor(tr, time.Minute, donor)
+		if after := confirmsTo(t, tr, 101); !before || after {
+			t.Errorf("confirmed is %v with the seed, and %v without it", before, after)
+		}
+	})
 }

@@ -56,6 +56,15 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 		}
 		return ctx.Err()
 	}
+	// A catalogue may take as long to arrive as a member's may.
+	givesUpAt := time.Now().Add(wire.Lease)
+	r.Progress = func(h wire.Header, _ int) error {
+		if h.Kind == wire.KindCatalog {
+			// If setting the deadline fails, so does the read that follows.
+			_ = conn.SetDeadline(time.Now().Add(min(wire.Silence, time.Until(givesUpAt))))
+		}
+		return nil
+	}
 	r.Weights = wire.RefuseWeights
 	for awaited := false; ; {
 		m, err := r.Read()
@@ -65,13 +74,14 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 		switch m := m.(type) {
 		case *wire.Catalog:
 			// The session ends whether or not the catalogue is valid.
-			_ = t.takeCatalog(m)
+			_ = t.takeCatalogFrom(conn, m)
 			return
 		// A peer asks to be dialled back (Register) before it sends its Hello, so keep reading.
 		case *wire.Register:
 			continue
 		case *wire.Hello:
 			awaited = m.CatalogVersion > 0
+			t.noteStrangersClaim(conn, m.CatalogVersion)
 		}
 		if !awaited {
 			return

@@ -112,11 +112,7 @@ func (s *session) handle(m wire.Message, now time.Time, lockAndHandle func(*sess
 	case *wire.Abandon:
 		return nil // Its queries have been answered by now.
 	case *wire.Catalog:
-		err := t.takeCatalog(m)
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.certainty.claims.settle(s)
-		return err
+		return t.takeCatalogFrom(s.conn, m)
 	case *wire.Manifest:
 		t.takeManifest(s, m)
 		return nil

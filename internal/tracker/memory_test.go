@@ -111,5 +111,6 @@ func TestATrackerThatHasLostItsSeedAndDonorsConfirmsNothing(t *testing.T) {
 	donor.Stop()
 	s.Await("it is no longer confirmed", func() bool { return !watcher.TrackerClient.Fresh() && watcher.TrackerClient.InTouch() })
 	donor.Start()
+	s.Seed.Start()
 	s.Await("it is confirmed again", watcher.TrackerClient.Fresh)
 }
