@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -18,12 +19,12 @@ func TestTheTrackersPageTellsOfAMissingFile(t *testing.T) {
 	t.Parallel()
 	swarm := nodetest.New(t)
 	page := browse(t, serve(t, "", Tracker(t.Context(), swarm.Tracker, swarm.Seed)))
-	page.await("#link:not(.trouble)", "textContent", "Catalogue version")
+	page.await("#link.trouble", "textContent", "66 slices at risk")
 	if err := os.Remove(swarm.File); err != nil {
 		t.Fatal(err)
 	}
 	page.await("#problems", "innerText", "restore the model's files")
-	page.await("#link", "className", "trouble")
+	page.await("#link.trouble", "textContent", "problem")
 }
 
 func TestTheTrackersPageTellsOfLackingDiskAndALostSeed(t *testing.T) {
@@ -32,10 +33,27 @@ func TestTheTrackersPageTellsOfLackingDiskAndALostSeed(t *testing.T) {
 	page := browse(t, serve(t, "", Tracker(t.Context(), swarm.Tracker)))
 	page.await("#lack", "textContent", "kB")
 	page.await("#lack", "textContent", "3 more donors")
-	page.await("#link:not(.trouble)", "textContent", "Catalogue version")
+	page.await("#link.trouble", "textContent", "66 slices at risk")
 	swarm.Seed.Close()
 	page.await("#problems", "innerText", "No seed offers 66 slices of synthetic")
-	page.await("#link", "className", "trouble")
+	page.await("#link.trouble", "textContent", "problem")
+}
+
+func TestTheTrackersPageIsGreenOnlyWhileCopiesAreSafeAndTheTrackerAnswers(t *testing.T) {
+	t.Parallel()
+	swarm := nodetest.New(t)
+	for range 3 {
+		swarm.StartDonor(node.Config{DiskBytes: 1e6})
+	}
+	var isFrozen atomic.Bool
+	page := browse(t, serve(t, "", stalling(Tracker(t.Context(), swarm.Tracker, swarm.Seed), func(*http.Request) bool { return isFrozen.Load() })))
+	swarm.Await("every slice has three copies", func() bool {
+		models := swarm.Tracker.Tracker().Status().Models
+		return len(models) == 1 && models[0].AtRisk == 0
+	})
+	page.await("#link:not(.trouble)", "textContent", "Catalogue version")
+	isFrozen.Store(true)
+	page.await("#link.trouble", "textContent", "does not answer")
 }
 
 func TestTheFriendsPageHasCommandsThatRunAndNoWarning(t *testing.T) {

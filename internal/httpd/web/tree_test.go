@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -96,6 +97,46 @@ func TestRetryKeepsAFinishedReplyAsABranch(t *testing.T) {
 	page.want(savedPaths, "chat 1 (one) | chat 2 (one) | chat 3 (one)")
 }
 
+func TestAStoppedRetryKeepsItsWordsBesideTheEarlierReply(t *testing.T) {
+	t.Parallel()
+	var chats atomic.Int32
+	page := pageThatReplies(t, func(_, _ string, out chatter.Callbacks) error {
+		if chats.Add(1) == 1 {
+			return out.Piece(engine.Piece{Content: "whole"})
+		}
+		out.Piece(engine.Piece{Content: "so far"})
+		<-t.Context().Done()
+		return nil
+	})
+	page.say("hello")
+	page.click(".retry")
+	page.await(".assistant", "textContent", "so far")
+	page.click("#send")
+	page.await("footer", "textContent", "2/2")
+	page.want(shownReplies+`+ "; " +`+savedPaths, "so far; so far | whole")
+}
+
+func TestTheOrderOfBranchesIsTheSameFromEachOfThem(t *testing.T) {
+	t.Parallel()
+	got := scriptedPage(t).text(`import("./assets/branches.js").then(({ alternatives }) => {
+		const all = ["b", "a", "c"].map((id) => ({ id, turns: [{ id }] }));
+		return all.map((open) => alternatives(open, all.filter((other) => other !== open), 0).map(({ id }) => id).join("")).join() })`)
+	if got != "abc,abc,abc" {
+		t.Errorf("the orders are %s", got)
+	}
+}
+
+func TestRetryLeavesTheStoredReplyIfThereIsNoRoomForABranch(t *testing.T) {
+	t.Parallel()
+	page := scriptedPage(t)
+	page.chat("one")
+	page.text(`String(Storage.prototype.setItem = function (key, value) { if (!(key in this) && this === localStorage) throw new Error("full"); this[key] = value })`)
+	page.click(".retry")
+	page.await(".assistant", "textContent", "chat 2")
+	page.await("#send", "textContent", "Send")
+	page.want(`document.querySelector("#unsaved").hidden + " " + `+savedPaths, "false chat 1 (one)")
+}
+
 func TestAnAttachmentIsStoredOnceForAllBranches(t *testing.T) {
 	t.Parallel()
 	page := pageThatReplies(t, func(_, prompt string, out chatter.Callbacks) error {
@@ -165,15 +206,18 @@ func TestMarkdownChangesNoNumberOrFormula(t *testing.T) {
 	for _, text := range []string{
 		"20~25 minutes at 180~200 C", "~5 to ~6, or about~7", "3*4*5", "2**3**4", "(1+2)*3*(4+5)", "a*b + c*d", "2 * 3 * 4", "x[1]*y[2]*2",
 		`\(a_1 * b_1\) and \[x_{1} \\ y_{2}\]`, `$\{a\} *b* _c_$`, "$$\n\\frac{1}{2} \\\\ \\, a_1 + b_1\n$$", `\\server\share`, "$5 < $6 & <b>",
+		"2*π*5*3", "15%*200*3", "5²*3*4", "\\[\nx\n=\n5\n\\]", "$$\ny = 10\n- 3x\n> 7\n$$", `$ \|x\| = {a}_{1} + {b}_{2} $`, `C:\me\.ssh`, "f[1](2)",
 	} {
 		if got := render(text, "textContent"); got != text {
 			t.Errorf("%q shows as %q", text, got)
 		}
 	}
 	for text, want := range map[string]string{
-		"**5**kg, *so* and ~~not~~ 这是**重要**的 \\*": "<p><strong>5</strong>kg, <em>so</em> and <del>not</del> 这是<strong>重要</strong>的 *</p>",
-		"From $5 to **more**, or $6":              "<p>From $5 to <strong>more</strong>, or $6</p>",
-		"3. a\n7. *b*":                            "<ol start=\"3\">\n<li value=\"3\">a</li>\n<li value=\"7\"><em>b</em></li>\n</ol>",
+		"**5**kg, *so* and ~~not~~ 这是**重要**的 \\*":    "<p><strong>5</strong>kg, <em>so</em> and <del>not</del> 这是<strong>重要</strong>的 *</p>",
+		"*Hint: 3*4 is 12* (1)**Bold** Python**非常**": "<p><em>Hint: 3*4 is 12</em> (1)<strong>Bold</strong> Python<strong>非常</strong></p>",
+		"So:\n$$\nx\n-\ny\n$$\nDone.":                "<p>So:</p>\n<p class=\"plain\">$$\nx\n-\ny\n$$</p><p>Done.</p>",
+		"From $5 to **more**, or $6":                 "<p>From $5 to <strong>more</strong>, or $6</p>",
+		"3. a\n7. *b*":                               "<ol start=\"3\">\n<li value=\"3\">a</li>\n<li value=\"7\"><em>b</em></li>\n</ol>",
 	} {
 		if got := render(text, "innerHTML"); got != want {
 			t.Errorf("%q is drawn as %q", text, got)

@@ -80,7 +80,11 @@ export const nextAttempt = (family, turn) => 1 + Math.max(-1, ...attemptsAt(fami
  */
 export function alternatives(current, family, at) {
   const sharing = [current, ...family].filter(({ turns }) => turns[at] && nodeOf(turns[at - 1]) === nodeOf(current.turns[at - 1]));
-  const byAge = [...sharing].sort((a, b) => (a.branchedAt ?? 0) - (b.branchedAt ?? 0) || attemptOf(a.turns[at]) - attemptOf(b.turns[at]));
+  // The order must be the same whichever of them is open.
+  const byAge = [...sharing].sort((a, b) => {
+    const [x, y] = [a.turns[at], b.turns[at]];
+    return (a.branchedAt ?? 0) - (b.branchedAt ?? 0) || x.id.localeCompare(y.id) || attemptOf(x) - attemptOf(y);
+  });
   const nodes = new Set(byAge.map(({ turns }) => nodeOf(turns[at])));
   return [...nodes].map((node) => /** @type {Conversation} */ (sharing.find(({ turns }) => nodeOf(turns[at]) === node)));
 }

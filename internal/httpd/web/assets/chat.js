@@ -407,7 +407,10 @@ function retry() {
   const { files, ...earlier } = settled(last);
   const isElsewhere = family.some(({ turns }) => turns.some((turn) => nodeOf(turn) === nodeOf(last)));
   if ((earlier.content || earlier.reasoning) && !isElsewhere) {
-    save({ ...current, id: conversations.newId(), family: familyOf(current), turns: current.turns.map(settled) });
+    const copy = { ...current, id: conversations.newId(), family: familyOf(current), turns: current.turns.map(settled) };
+    save(copy);
+    // With no room for both, the reply that is stored stays so, and the new one is what is not.
+    if (unsaved.has(copy.id)) show(copy);
   }
   const attempt = nextAttempt([current, ...family], last);
   current.turns.pop();
@@ -449,6 +452,7 @@ async function follow(conversation, method) {
     mayGoOn = error instanceof TypeError;
     const message = mayGoOn ? `The connection to Kestrel failed (${error.message}). Check that it is running, and then press Retry.` : error.message;
     if (!controller.signal.aborted) Object.assign(turn, { error: message, cutShort: false });
+    else if (!isLeftOut(turn)) delete turn.earlier; // The words that were read stay, and the earlier reply is another branch.
   }
   if (!mayGoOn) delete turn.replyId;
   cancelAnimationFrame(frame);

@@ -1,6 +1,6 @@
 // This module runs the buttons that start and stop the donating of disk.
 
-import { ask, byId, bytes, get, plain, poll, row } from "./page.js";
+import { ask, byId, bytes, count, get, plain, poll, row } from "./page.js";
 
 // restartMs is how long after a start has been accepted the node may take to come back as a donor.
 const restartMs = 60_000;
@@ -68,7 +68,7 @@ export function showDonation(donor, isLeaving, unservedBytes) {
   byId("leave").hidden = !isDonating && unservedBytes === 0;
   byId("leaving").hidden = !isLeaving;
   byId("leaving").textContent = donor?.slices
-    ? "Donating has stopped. Each copy is passed on, and deleted once the swarm has proved that it has another. Leave Kestrel running until then, or start it again without --disk; kestrel leave says why any remain."
+    ? `Donating has stopped, and ${count(donor.slices, "copy is", "copies are")} still here. Each is deleted once the swarm has proved that it has another, which may be only the operator's. Leave Kestrel running until then, or run kestrel leave, which says why any remain.`
     : "Donating has stopped, and the disk is free again. Thank you.";
   byId("donate").onsubmit = (event) => {
     event.preventDefault();

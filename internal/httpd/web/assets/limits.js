@@ -24,6 +24,9 @@ export function offerDisk(isDonor) {
   form.elements.disk.parentElement.hidden = !isDonor;
 }
 
+// refusals has why each setting was last refused, or "", by its name.
+const refusals = new Map();
+
 // change sends a setting's new value to the node, and returns whether the node accepted it.
 async function change(name, value) {
   let refusal = "";
@@ -34,7 +37,8 @@ async function change(name, value) {
   } catch (error) {
     refusal = plain(error);
   }
-  $("#refusal").textContent = refusal;
+  refusals.set(name, refusal);
+  $("#refusal").textContent = [...refusals.values()].filter(Boolean).join(" ");
   $("#overridden").hidden = !override;
   $("#overridden").textContent = `Kestrel was started with ${override}, which outranks what is saved. Leave that out at the next start, or this change is undone.`;
   if (refusal || override) $(refusal ? "#refusal" : "#overridden").scrollIntoView({ block: "nearest" });
@@ -51,6 +55,8 @@ form.onchange = async ({ target: field }) => {
   const taken = await change(field.name, field.value.trim());
   field.ariaInvalid = taken ? null : "true";
   if (!taken || mine !== changes) return;
-  $("#saved").textContent = "Saved, and in force now.";
+  // A donor frees its disk only as the swarm proves that it has other copies.
+  const effect = field.name === "disk" ? "Copies beyond it go once the swarm has others" : "It is in force now";
+  $("#saved").textContent = `Saved: ${field.parentElement.textContent.trim().toLowerCase()}. ${effect}.`;
   $("#saved").scrollIntoView({ block: "nearest" });
 };

@@ -9,32 +9,57 @@ import { copyButton, element } from "./page.js";
 // cellsIn counts the cells in a table's row, without the bars at its ends, or any that are escaped.
 const cellsIn = (row) => row.replace(/\\./g, "x").trim().replace(/^\||\|$/g, "").split("|").length;
 
-// formula matches TeX between its usual marks. Kestrel does not typeset it, so it must show as the model wrote it.
-const formula = /^(?:\\\([^`]+?\\\)|\\\[[^`]+?\\\]|\$\$[^`]+?\$\$|\$[^\s$`](?:[^\n$`]*[^\s$`])?\$(?!\d))/;
+// These match TeX between its usual marks. Kestrel does not typeset it, so it must show as the model wrote it. Dollars with
+// spaces inside them may be prices, unless some TeX stands between them.
+const display = /^ {0,3}(?:\\\[[^`]+?\\\]|\$\$[^`]+?\$\$)(?=[ \t]*(?:\n|$))/;
+const formulaStart = /\n {0,3}(?:\\\[|\$\$)[ \t]*\n/;
+const formula = /^(?:\\\([^`]+?\\\)|\\\[[^`]+?\\\]|\$\$[^`]+?\$\$|\$(?:[^\s$`](?:[^\n$`]*[^\s$`])?|(?=[^\n$]*[\\{])[^\n$`]+)\$(?!\d))/;
 
-// literal keeps the characters that Markdown would take from formulas, sums, ranges and paths.
-const literal = {
+// operator matches asterisks and tildes between two operands, as in 3*4, 2**8 and 20~25.
+const operator = /(?<=[\p{N}A-Za-z\p{sc=Greek}%°)\]])(?:\*(?=[\p{N}A-Za-z\p{sc=Greek}(√]|[-.]\d)|(?:\*\*|~~)(?=\d))/gu;
+// plainSign matches a lone tilde, which means "about" or "to", and a backslash that escapes nothing in ordinary Markdown.
+const plainSign = /^~(?!~)|^\\(?=[\\{}()[\],;!%&])/;
+
+const asText = ({ raw }) => element("span", raw).innerHTML;
+
+// literals keep the characters that Markdown would take from formulas, sums, ranges and paths.
+const literals = [{
+  name: "display",
+  level: "block",
+  start: (source) => source.match(formulaStart)?.index,
+  tokenizer(source) {
+    const [raw] = display.exec(source) ?? [];
+    return raw && { type: "display", raw };
+  },
+  renderer: (token) => `<p class="plain">${asText(token).trimEnd()}</p>`,
+}, {
   name: "literal",
   level: "inline",
   start: (source) => source.match(/[$\\]/)?.index,
   tokenizer(source, tokens) {
-    const followsOperand = /[A-Za-z0-9)\]]$/.test(tokens.at(-1)?.raw ?? "");
-    const operator = followsOperand ? /^(?:\*+|~+)/ : /^~(?!~)/;
-    const needlessEscape = /^\\(?=[\\{}()[\],;!%&])/;
-    const [raw] = formula.exec(source) ?? operator.exec(source) ?? needlessEscape.exec(source) ?? [];
+    const before = tokens.at(-1)?.raw.at(-1) ?? " ";
+    const between = [...(before + source.slice(0, 4)).matchAll(operator)].find(({ index }) => index === 1);
+    const inPath = /^[A-Za-z]\\\./.test(before + source.slice(0, 2)) ? ["\\"] : null;
+    const [raw] = formula.exec(source) ?? between ?? inPath ?? plainSign.exec(source) ?? [];
     return raw && { type: "literal", raw };
   },
-  renderer: ({ raw }) => element("span", raw).innerHTML,
-};
+  renderer: asText,
+}];
 
 const markdown = new Marked({
   breaks: true,
-  extensions: [literal],
+  extensions: literals,
+  // An operator does not close an emphasis either.
+  hooks: { emStrongMask: (source) => source.replace(operator, (signs) => "a".repeat(signs.length)) },
   // HTML and link definitions are never recognised, so they are shown as the text that the model wrote.
   tokenizer: {
     html() {},
     tag() {},
     def() {},
+    // A line of a formula may be only "=" or "-", which does not make a heading of what is above it.
+    lheading(source) { return formulaStart.test(this.rules.block.lheading.exec(source)?.[0] ?? "") ? undefined : false; },
+    // Nor is a link to a bare number, as in f[1](2).
+    link(source) { return /^\[[^\]]*\]\([\d\s,.+-]*\)/.test(source) ? undefined : false; },
     // A table leaves out a row's surplus cells, so one that has any is shown as text. To return false lets it be a table.
     table(source) {
       const [header, , ...rows] = this.rules.block.table.exec(source)?.[0].split("\n") ?? [];

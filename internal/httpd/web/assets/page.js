@@ -86,8 +86,9 @@ export function poll(refresh, restMs) {
       try {
         if (!document.hidden) await refresh();
       } catch (error) {
-        showLink(error instanceof TypeError ? document.body.dataset.absence ?? "Kestrel is not running" : error.message, false);
-        document.body.classList.toggle("stale", error instanceof TypeError);
+        const absence = { TypeError: document.body.dataset.absence ?? "Kestrel is not running", TimeoutError: "Kestrel does not answer" }[error.name];
+        showLink(absence ?? error.message, false);
+        document.body.classList.toggle("stale", Boolean(absence));
       }
       await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, restMs()))]);
     }

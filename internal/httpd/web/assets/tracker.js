@@ -20,6 +20,9 @@ const paths = {
   unknown: "not known yet",
 };
 
+// getSoon gives up on a tracker that is frozen, so that the page does not go on showing old figures as current.
+const getSoon = (path) => get(path, { signal: AbortSignal.timeout(20_000) });
+
 const risksShown = 10;
 // cards holds each model's part of the page, by the model's name.
 const cards = new Map();
@@ -28,7 +31,7 @@ for (const figure of document.querySelectorAll(".chart")) figure.append($("#char
 poll(refresh, () => 2000);
 
 async function refresh() {
-  const { status, load, load_interval_s: intervalS, problems, unseeded, enrolled_donors: gifts } = await get("ui/state");
+  const { status, load, load_interval_s: intervalS, problems, unseeded, enrolled_donors: gifts } = await getSoon("ui/state");
   for (const [name, slices] of Object.entries(status.ready ? unseeded : {})) {
     problems.push(`No seed offers ${count(slices, "slice")} of ${name}. Check that the seed is running, and has the model's files or can reach its web server.`);
   }
@@ -36,8 +39,10 @@ async function refresh() {
     problems.push("The swarm is short of upload, and chats are late. Raise the seed's limit, or find donors with room for the models in use.");
   }
   $("#problems").replaceChildren(...problems.map((problem) => element("p", problem.replaceAll("`", ""), "error")));
+  const atRisk = sum(status.models, "at_risk");
   if (!status.ready) showLink("Catching up with the swarm: these counts are still too low", false);
   else if (problems.length > 0) showLink(`${count(problems.length, "problem")} · catalogue version ${status.catalog_version}`, false);
+  else if (atRisk > 0) showLink(`${count(atRisk, "slice")} at risk · catalogue version ${status.catalog_version}`, false);
   else showLink(`Catalogue version ${status.catalog_version}`, true);
   showTotals(status);
   showClaims(status.claims);
@@ -132,7 +137,7 @@ async function showModel(model, status) {
   $(".size", root).textContent =
     `${count(model.slices, "slice")} · ${bytes(model.bytes)} · at least ${count(model.least_copies, "copy", "copies")} of each`;
 
-  map.show(await get(`ui/map?model=${encodeURIComponent(model.manifest ? `@${model.manifest}` : model.name)}`));
+  map.show(await getSoon(`ui/map?model=${encodeURIComponent(model.manifest ? `@${model.manifest}` : model.name)}`));
   const worst = (model.risks ?? []).slice(0, risksShown);
   $("details", root).hidden = worst.length === 0;
   $("summary", root).textContent = `${count(model.at_risk, "slice")} at risk`;

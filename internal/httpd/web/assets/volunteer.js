@@ -52,6 +52,7 @@ $("#to-donate").onclick = () => {
 $("#to-limits").onclick = () => {
   $("#limits").open = true;
   $("#limits").scrollIntoView({ block: "end" });
+  $("#limits input").focus();
 };
 
 async function refreshState() {
