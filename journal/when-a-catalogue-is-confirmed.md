@@ -10,18 +10,37 @@ A tracker doubted its seed only if a file's time of change showed the operator's
 
 | who is in touch | it confirms |
 |---|---|
-| a seed, and two donors | once it has caught up, after 25 s |
-| a seed | after two minutes |
+| the operator's seed and two donors, with most of the enrolled ones if there are any | once it has caught up, after 25 s |
+| the operator's seed | after two minutes; but after a takeover, not until most of the enrolled donors have been in touch |
 | most of the enrolled donors and at least three, or donors in eight networks if none is enrolled | once it has caught up |
-| any donor | only if it is the swarm's one tracker, and a seed's word has counted since it started |
 
-After standing still for 10 s, it confirms nothing for 15 s, in which dead sessions show. The last row is sound because every change is sent to a swarm's only tracker. A second tracker cannot tell a stopped seed from being cut off with a donor.
+After standing still for 10 s, it confirms nothing for 15 s, in which dead sessions show. It also confirms nothing while [a newer catalogue may be arriving](#claims).
 
 Only `--new-swarm`, or a `share` that has just made the swarm, [counts as a first start](bugs/snapshot-from-before-the-first-start-confirms-at-once.md).
 
 Recording a counter outside the data folder was rejected, since a snapshot of the machine takes that back too. Never confirming without a donor was rejected, since `share` usually has none.
 
 A seed with a new id signs itself in once a tracker has caught up, or after 40 s. The full two minutes would outlast a newcomer's patience in a swarm with no donor, and the suspension below makes a late fork harmless.
+
+## Which seed
+
+The operator's seed is the first in the catalogue, or one at its address. A spare has a copy of the folder and its key, and hears of changes only from the swarm. Three rules were built before this one.
+
+| rule | why it failed |
+|---|---|
+| A seed says whether its folder looks copied. | A spare signs itself into the catalogue, and from then on looks like an original. The script still showed the bug. A moved server looks copied for months. |
+| Every seed that the tracker has met must be in touch, or else no donor may have gone with the missing one. | A restart forgot the seeds, and the stale version was confirmed in 26 s. And a healthy server confirmed nothing once its spare and one donor were off. |
+| A swarm's only tracker needs no seed while it has one donor, or later, all the donors that it had. | A change can go round it, through donors that were off at the cut. |
+
+The second shows that a rule which treats all seeds alike must either trust a lone spare or doubt a lone server. So a fact has to tell them apart, and the catalogue's order is one that every tracker has.
+It is wrong if the operator signs in the spare's folder while the first server runs on, cut off.
+
+## Claims
+
+A Hello's version is only a number, and any member could name a huge one. So each network is heard out once for each of the tracker's versions, for 195 s, which is when a long frame is given up. A delivered catalogue ends its claim, whatever came of it.
+Catalogues that share a thin link hold each other up, so the time is multiplied by the networks that still owe one. Eight of them are heard for as long as they insist, since eight are believed in the other direction too.
+
+Tying a claim to its session failed: on a choked link the sessions fall silent, and the stale version was confirmed after 97 s.
 
 ## The chatter
 
@@ -33,7 +52,7 @@ Taking the rival in place of the server's own catalogue would undo the operator'
 
 ## What it costs
 
-After a restart, replies are marked unconfirmed for 25 s, or for two minutes with fewer than two donors. In a small swarm whose tracker restarts while the seed is down, that lasts until the seed is back. Meanwhile a process waits 2 s before its first new conversation, and then at most once a minute. Repairs and `leave` wait for no confirmation. A chatter's heartbeat and its answer are each about a dozen bytes longer.
+After a restart, replies are marked unconfirmed for 25 s, or for two minutes with fewer than two donors. In a small swarm they are also marked for as long as the operator's seed is away. Meanwhile a process waits 2 s before its first new conversation, and then at most once a minute. While no tracker answers, the others wait 0.3 s. Repairs and `leave` wait for no confirmation. A chatter's heartbeat and its answer are each about a dozen bytes longer.
 
 A server that is rolled back while everybody who knows better stays away for two minutes still confirms its catalogue. Nothing could tell it otherwise.
 
