@@ -118,6 +118,7 @@ func (x *Exchange) tick(f *fetch) {
 	if len(f.missing) == 0 {
 		return
 	}
+	webServers{x}.forgive(f)
 	if !x.patienceGiven {
 		webServers{x}.excuse(f)
 	}
