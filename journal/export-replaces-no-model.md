@@ -1,6 +1,6 @@
 # An export replaces no model but its own
 
-**Decision, which stands.** If FILE begins as a GGUF file or an unfinished move does, `export` replaces it only if it is this very version: all its slices match, or this folder has imported all of the version from it and it has not been written since, or this machine's operator has published this version from it. Any other file is replaced as before.
+**Decision, which stands.** If FILE begins as a GGUF file or an unfinished move does, `export` replaces it only if it is this very version: all its slices match, or this folder has imported all of the version from it and it has not been written since. Any other file is replaced as before.
 
 **The problem.** `export` asked who was using the file, and each way of asking missed somebody: [another data folder](bugs/export-overwrites-a-model-that-another-folder-serves.md), and [its own under another spelling](bugs/export-overwrites-a-moved-model-on-exfat.md).
 
@@ -10,6 +10,7 @@
 | compare names without regard to case | It mends one driver. Unicode's forms and short names are next. |
 | replace a file that has this version's header | A fine-tune can have its base's header and size. |
 | replace a file that this folder has imported | Another file may have taken that name since, or only some of its slices may have matched. So the import must be whole and untouched. It is what lets an export mend a rotten import. |
+| replace a file from which this version was published | This was in the first fix. An operator had written the next fine-tune to that path, and the export destroyed it. |
 | never replace any file | It breaks a script that exports twice, for no gain. |
 | **go by the contents** | It needs no knowledge of users, and one read of the file. |
 

@@ -3,6 +3,8 @@
 #   docker build -f packaging/Dockerfile -t kestrel dist
 #   docker run --rm kestrel demo
 #   docker run -v kestrel:/data --network host kestrel donate --join INVITE --disk 50GB
+#
+# If /data keeps no permissions, as a folder shared from Windows does, the keys go in /home/kestrel. Give that a volume too.
 ARG BASE=debian:bookworm-slim
 FROM ${BASE}
 ARG TARGETARCH

@@ -23,3 +23,18 @@ func TestAKeyThatOthersCanReadIsMovedAtTheNextStart(t *testing.T) {
 		t.Errorf("the node has another key: %v", err)
 	}
 }
+
+func TestATrackersKeyNeverLeavesItsFolder(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	_, err := node.Identity(filepath.Join(m.data, "tracker"))
+	check(t, err)
+	dir := filepath.Join(m.withoutPermissions().data, "tracker")
+	tracker, err := node.StartTracker(t.Context(), node.Config{DataDir: dir, Listen: "127.0.0.1:0"})
+	if err == nil { // It has no swarm, but reads its key before it can tell.
+		tracker.Close()
+	}
+	if !bytes.Contains(readFile(t, filepath.Join(dir, node.KeyFile)), []byte("PRIVATE KEY")) {
+		t.Error("the folder has lost its key")
+	}
+}

@@ -75,11 +75,11 @@ func readKeyFile(path string) (ed25519.PrivateKey, error) {
 // keyFor returns the key of the node in dir, which the caller must have locked. A volunteer whose key is damaged or gone
 // gets a substitute, and the file is left as it is, since it may yet read right. A seed or a tracker fails instead, because the catalogue lists it by its key.
 func keyFor(role wire.Role, dir string, log *slog.Logger) (ed25519.PrivateKey, error) {
+	if role != wire.Chatter && role != wire.Donor {
+		return readOrMakeKey(dir)
+	}
 	hideKey(filepath.Join(dir, KeyFile), log)
 	key, err := readOrMakeKey(dir)
-	if role != wire.Chatter && role != wire.Donor {
-		return key, err
-	}
 	if gone, isGone := errors.AsType[*durable.SecretGoneError](err); isGone {
 		log.Warn("this node's key is not on this machine, so the node has another identity until it starts with that file in place", "key", gone.Path)
 		return makeKey(gone.Substitute)
@@ -91,8 +91,8 @@ func keyFor(role wire.Role, dir string, log *slog.Logger) (ed25519.PrivateKey, e
 	return key, err
 }
 
-// hideKey moves a key among the user's own settings, if other users can read it where it is. An earlier build may have put it there, or
-// its folder may have been copied to such a drive.
+// hideKey moves a volunteer's key among the user's own settings, if other users can read it where it is. An earlier build may have put it there, or
+// its folder may have been copied to such a drive. A seed's or a tracker's stays, since the swarm could not start from that folder without it.
 func hideKey(path string, log *slog.Logger) {
 	info, err := os.Stat(path)
 	if err != nil || info.Mode()&0o044 == 0 {
@@ -107,6 +107,7 @@ func hideKey(path string, log *slog.Logger) {
 		log.Warn("other users of this machine can read this node's key, and it cannot be moved", "error", err)
 		return
 	}
-	log.Warn("other users of this machine could read this node's key, so it has been moved among your own settings; "+
-		"if one may have copied it, delete this file to get a new identity", "key", path)
+	secrets, _ := durable.SecretsDir() // The key has just been saved there.
+	log.Warn("other users of this machine could read this node's key, so it has been moved among your own settings, which you must keep with the data folder; "+
+		"if somebody may have copied it, delete this file to get a new identity", "key", path, "settings", secrets)
 }

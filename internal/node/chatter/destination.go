@@ -86,8 +86,7 @@ func (d *destinations) check(m *manifest.Manifest, named string, paths []string)
 // read all of the file.
 func (d *destinations) checkContents(ctx context.Context, m *manifest.Manifest, paths []string) error {
 	for part, path := range paths {
-		isReplaceable := !mayBeModel(path) || d.cfg.Store.Imports.IsImportOf(path, m) ||
-			slices.Equal(d.cfg.PublishedFrom(path), []manifest.Hash{m.Hash()}) || isPartOf(ctx, m, paths, part)
+		isReplaceable := !mayBeModel(path) || d.cfg.Store.Imports.IsImportOf(path, m) || isPartOf(ctx, m, paths, part)
 		if !isReplaceable {
 			return cmp.Or(context.Cause(ctx), errOtherModel(path))
 		}

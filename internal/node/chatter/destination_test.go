@@ -34,6 +34,11 @@ func TestAnExportSparesAnotherModelsPublishedFile(t *testing.T) {
 	u.withdraw(other)
 	wantSpared("withdrawn")
 	must(u.Export(t.Context(), u.model, s.File))(t)
+
+	u.pull(u.model)
+	file = s.File
+	must(0, os.WriteFile(file, published, 0o600))(t)
+	wantSpared("newer, unpublished")
 }
 
 func TestAnExportKeepsItsNameWhileItDownloads(t *testing.T) {
