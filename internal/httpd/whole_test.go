@@ -101,6 +101,7 @@ func TestNoSettingPassesForEmptyOrForBookkeeping(t *testing.T) {
 		}
 	}
 	requestOf(t, chatPath, `"logit_bias": {}, "extra_body": {}, "metadata": {}, "cache_prompt": true, "functions": []`)
+	requestOf(t, chatPath, messages(`{"role": "user", "content": "a", "copilot_cache_control": {"type": "ephemeral"}, "response_metadata": {"a": 1}, "function_call": {}}`))
 	dated := `"tools": [{"type": "custom", "name": "f", "format": {"type": "grammar", "syntax": "regex", "definition": "a|b"}}]`
 	if tool := requestOf(t, responsesPath, dated).Tools[0]; !tool.Strict || !strings.Contains(string(tool.Parameters), `"^(?:a|b)$"`) {
 		t.Errorf("the tool's parameters are %s", tool.Parameters)
@@ -117,6 +118,7 @@ func TestOnlyAToolFromTheConversationReplacesItsNamesake(t *testing.T) {
 			t.Errorf("%s: got %d %s", fields, w.Code, w.Body)
 		}
 	}
+	requestOf(t, messagesPath, `"tools": [{"name": "f", "input_schema": {"type": "object", "title": "F"}}, {"name": "f", "input_schema": {"title": "F", "type": "object"}}]`)
 	added := items(`{"type": "additional_tools", "tools": [{"type": "function", "name": "f", "description": "New."}]}`, question)
 	if got := requestOf(t, responsesPath, added+`, "tools": [{"type": "function", "name": "f"}]`).Tools; len(got) != 1 || got[0].Description != "New." {
 		t.Errorf("got %+v", got)

@@ -8,7 +8,7 @@
 
 **Cause.** Every `{}` was taken for "off", and any name with one of fifteen words for bookkeeping.
 
-**Fix.** Bookkeeping is a list of whole names, apart from ids and names that begin with `_` or `x_`. `{}` passes only under a name for a holder of further fields, such as `extra_body`. An empty list or text is refused for the four settings in which it is known to be a choice. A custom tool's regular expression is the pattern of its one parameter, so a call that breaks it fails. A grammar in Lark is still only shown.
+**Fix.** Bookkeeping is a list of whole names and of last words, such as `_cache_control` and `_metadata`, besides names that begin with `_` or `x_`. Whole names alone refused Copilot's `copilot_cache_control`. `{}` passes only under a name for a holder of further fields, such as `extra_body`. An empty list or text is refused for the four settings in which it is known to be a choice. A custom tool's regular expression is the pattern of its one parameter, so a call that breaks it fails. A grammar in Lark is still only shown.
 
 **Cost.** A client's next field for caching is refused by name until it is listed.
 

@@ -10,6 +10,8 @@
 
 **Fix.** Any other boolean, number or text reaches the template. A text is quoted like a message, so it spells no control token. The engine's own variables, lists, objects and misspellings of `enable_thinking` are still refused.
 
-**Cost.** A variable that the template lacks is accepted, and changes nothing.
+**What was tried.** At first a variable that the template lacks was accepted, as other servers do. An outside test showed that `thinking_budget: 0` then left Qwen3 reasoning, with status 200. Such a name is now refused, apart from the two above, which clients send to every model.
 
-**Test.** `TestAChatTemplatesVariablesReachTheEngine`, `TestATemplateIsGivenTheRequestsVariablesAsText`.
+**Cost.** That refusal comes only once the model has loaded.
+
+**Test.** `TestAChatTemplatesVariablesReachTheEngine`, `TestATemplateIsGivenTheRequestsVariablesAsText`, `TestAVariableThatTheTemplateNeverReadsIsRefused`.

@@ -8,8 +8,10 @@
 
 **Cause.** The picture was detached before the turn, and the turn was then not kept.
 
-**Fix.** The pictures of a turn that is not kept are attached again, and the terminal says so. `/retry` uses them up, as the next message does.
+**Fix.** If a turn is not kept, the same words get its pictures again, as `/retry` does. The terminal says that any other message will not.
 
-**Cost.** A user who has changed their mind must type `/clear`.
+**What was tried.** We first attached them to whatever came next. An outside test showed that a picture which the model cannot see then failed every later message, and only `/clear` took it off.
 
-**Test.** `TestAPictureStaysAttachedUntilATurnHasKeptIt`.
+**Cost.** A question in other words needs `/image` again.
+
+**Test.** `TestAQuestionThatIsSentAgainHasItsPicture`.

@@ -121,8 +121,8 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 	var last struct {
 		before []engine.Message
 		prompt engine.Message
-		// unsent counts the prompt's pictures that are attached again, because its turn was not kept.
-		unsent int
+		// unsent has the prompt's words until its turn is kept. The same words then get its pictures again.
+		unsent string
 	}
 	fmt.Fprintln(c.Notes, "Send a message. Type /help for commands, or press Ctrl-D to leave.")
 	for {
@@ -146,11 +146,10 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 			c.version = ""
 			c.attached = nil
 			last.prompt = engine.Message{}
-			last.unsent = 0
+			last.unsent = ""
 			continue
 		case text == "/retry" && last.prompt.Content != "":
 			c.Request.Sampling.Seed++
-			c.attached = c.attached[last.unsent:]
 		case text == "/set nothink":
 			c.Request.Effort = engine.EffortNone
 			fmt.Fprintln(c.Notes, "The model will answer without reasoning first.")
@@ -170,17 +169,20 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 			fmt.Fprintln(c.Notes, conversationHelp)
 			continue
 		default:
+			if text == last.unsent && c.attached == nil {
+				c.attached = last.prompt.Pictures
+			}
 			last.before = c.Request.Messages
 			last.prompt = c.withAttached(text)
+			last.unsent = text
 		}
 		if err := c.stoppableTurn(ctx, last.before, last.prompt); err != nil {
 			return err
 		}
-		last.unsent = 0
-		if isKept := len(c.Request.Messages) > len(last.before); !isKept && len(last.prompt.Pictures) > 0 {
-			last.unsent = len(last.prompt.Pictures)
-			c.attached = slices.Concat(last.prompt.Pictures, c.attached)
-			fmt.Fprintln(c.Notes, "The picture is still attached, and will go with your next message.")
+		if isKept := len(c.Request.Messages) > len(last.before); isKept || last.prompt.Pictures == nil {
+			last.unsent = ""
+		} else {
+			fmt.Fprintln(c.Notes, "The picture was not kept. It goes again with /retry or the same message; for another message, attach it again.")
 		}
 	}
 }

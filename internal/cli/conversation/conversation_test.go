@@ -230,8 +230,8 @@ func TestAPipeIsToldOfAReplyThatHasOnlyReasoning(t *testing.T) {
 	}
 }
 
-func TestAPictureStaysAttachedUntilATurnHasKeptIt(t *testing.T) {
-	for typed, want := range map[string][]int{"a\na\nb\n": {1, 1, 0}, "a\n/retry\nb\n": {1, 1, 0}} {
+func TestAQuestionThatIsSentAgainHasItsPicture(t *testing.T) {
+	for typed, want := range map[string][]int{"a\na\nb\n": {1, 1, 0}, "a\n/retry\na\n": {1, 1, 0}, "a\nb\n": {1, 0}} {
 		var shown []int
 		talk := Conversation{
 			Out: io.Discard, Notes: io.Discard, Status: progress.NewLine(io.Discard), attached: []engine.Picture{{File: []byte("a")}},

@@ -82,3 +82,11 @@ func TestAModelThatAlwaysReasonsTakesNoneForItsLowestLevel(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestAVariableThatTheTemplateNeverReadsIsRefused(t *testing.T) {
+	const source = `Use style. {# budget #}{{ messages[0].content }}{% if keeps and m.reasoning == 'mode }}' %} so {% endif %}{{ last }} end`
+	for _, name := range []string{"style", "budget", "reasoning", "mode", "so", "end", "new_switch"} {
+		wantRefused(t, source, engine.Request{Messages: hello, Variables: map[string]string{name: "true"}}, name)
+	}
+	begin(t, source, engine.Request{Messages: hello, Variables: map[string]string{"keeps": "false", "last": "1", "preserve_thinking": "true"}})
+}

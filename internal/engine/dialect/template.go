@@ -1,9 +1,12 @@
 package dialect
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -15,6 +18,12 @@ import (
 // chatML is the template that is used for a model that has none of its own. llama.cpp falls back to
 // the same one.
 const chatML = "{% for m in messages %}<|im_start|>{{ m.role }}\n{{ m.content }}<|im_end|>\n{% endfor %}{{ '<|im_start|>assistant\n' }}"
+
+var (
+	variableName = regexp.MustCompile(`\w+`)
+	// notVariables matches the parts of a template that name no variable: its text, comments, strings and attributes.
+	notVariables = regexp.MustCompile(`(?s)(^|[%}#]\}).*?(\{[{%]|$)|'(\\.|[^'\\])*'|"(\\.|[^"\\])*"|\.\w+`)
+)
 
 // Template is a model's compiled chat template, together with the markup of the model's family.
 type Template struct {
@@ -112,7 +121,7 @@ func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 	if len(req.Messages) == 0 {
 		return Turn{Prompt: verbatim(req.Prompt), Parser: &Parser{section: inContent, verbatim: true}}, nil
 	}
-	if err := t.checkMarkup(req); err != nil {
+	if err := cmp.Or(t.checkMarkup(req), t.checkVariables(req)); err != nil {
 		return turn, err
 	}
 	shown := t.quoted(req)
@@ -144,6 +153,21 @@ func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 		return turn, err
 	}
 	return turn, turn.demands.prepare()
+}
+
+// checkVariables refuses a variable that the template never reads. Two say whether earlier reasoning is shown, and clients send
+// those to every model, which does with it as it was trained to.
+func (t *Template) checkVariables(req engine.Request) error {
+	var names []string
+	if len(req.Variables) > 0 {
+		names = variableName.FindAllString(notVariables.ReplaceAllString(t.source, " "), -1)
+	}
+	for _, name := range slices.Sorted(maps.Keys(req.Variables)) {
+		if name != "preserve_thinking" && name != "clear_thinking" && !slices.Contains(names, name) {
+			return engine.Refuse("this model's chat template has no variable %.60s; leave it out of chat_template_kwargs", name)
+		}
+	}
+	return nil
 }
 
 // checkedTools validates the request's tools and returns them. A tool without parameters is given

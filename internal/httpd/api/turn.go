@@ -89,11 +89,20 @@ func (t *Turn) Offer(listed, later []engine.Tool) error {
 			t.Tools = append(t.Tools, tool)
 		case i >= len(listed):
 			t.Tools[at] = tool
-		case !reflect.DeepEqual(t.Tools[at], tool):
+		case !isSameTool(t.Tools[at], tool):
 			return engine.Refuse("the request has two different tools named %.60q; rename one", tool.Name)
 		}
 	}
 	return nil
+}
+
+// isSameTool reports whether two tools differ at most in how their schemas are written.
+func isSameTool(a, b engine.Tool) bool {
+	var first, second any
+	// A schema that is not JSON is refused later.
+	_ = json.Unmarshal(a.Parameters, &first)
+	_ = json.Unmarshal(b.Parameters, &second)
+	return a.Description == b.Description && a.Strict == b.Strict && reflect.DeepEqual(first, second)
 }
 
 // Forbid takes back the tools whose names isForbidden picks.

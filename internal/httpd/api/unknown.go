@@ -10,17 +10,17 @@ import (
 // Clients gain fields faster than any list of them. So a field that Kestrel does not know is ignored if its value or its name shows
 // that it cannot change a reply. Any other could be a setting or some content, and is refused wherever it stands.
 
-// bookkeeping matches the whole names of the fields by which other servers route, bill, cache or log a request. A name that only has
-// one of their words may be a setting, as cache_type_k is.
+// bookkeeping matches the fields by which other servers route, bill, cache or log a request, by their whole names or their last
+// words. A name that only has one of those words may be a setting, as cache_type_k is.
 var bookkeeping = regexp.MustCompile(`^(_|x_)|^(user|tags|priority|timestamp|created_at|provider_specific_fields|diagnostics|` +
-	`((extra|default|forward)_)?headers|((client|litellm|request|provider|user)_)?metadata|((request|stream|force)_)?timeout(_ms)?|` +
+	`(\w+_)?(headers|metadata(_passthrough)?|timeout(_ms|_s|_seconds)?)|` +
 	`service_tier|inference_geo|((aws|vertex)_)?region(_name)?|trace|tracing|(experimental_)?telemetry|(anthropic_)?betas?|billing|` +
-	`cache|caching|(use|no|disable)_cache|n_cache_reuse|cache_(control|prompt|salt|key|ttl|point)|prompt_cache_(key|retention|options|breakpoint)|` +
+	`cache|caching|(use|no|disable)_cache|n_cache_reuse|(\w+_)?cache_(control|prompt|salt|key|ttl|point|breakpoint|reference)|prompt_cache_\w+|` +
 	`(\w+_)?(request|session|user|profile|client|workspace|project|organization|turn|trace)_id)$`)
 
 // container matches the names of the fields that only hold further fields, and so ask for nothing as an empty object. Any other
 // may be a schema, or turn a feature on by being there.
-var container = regexp.MustCompile(`(^|_)(kwargs|x?args|extra|extras|body|query|config|configs|settings|bias|provider|variables)$|^(extra|model|provider)_|^(options|params|parameters|arguments)$`)
+var container = regexp.MustCompile(`(^|_)(kwargs|x?args|extra|extras|body|query|config|configs|settings|bias|provider|variables)$|^(extra|model|provider)_|^(options|params|parameters|arguments|function_call|audio|annotations|container)$`)
 
 // demandsWhenEmpty lists other servers' settings for which an empty list or text is a choice, and not their default.
 var demandsWhenEmpty = []string{"samplers", "allowed_token_ids", "guided_choice", "guided_regex"}
