@@ -18,12 +18,12 @@ Each earlier check covered one kind of text at one stage, or a fixed conversatio
 | fail whenever something is missing | A client sends its history again with each turn, so the conversation would be over |
 | **probes beside the real texts, before reshaping, and then other arrangements** | All of ten templates that drop something give whole prompts for five shapes of conversation |
 
-The arrangements, in order: the user speaks first and in turn; words are apart from calls; each call is a message; and the tools, the calls or the results are written as text.
+The arrangements, in order: the user speaks first and in turn; the user speaks at all; words are apart from calls; each call is a message; and the tools, the calls or the results are written as text.
 Keeping one only if fewer probes are lost needs no table of which cures what. A template that raises an error gets only the first, since the others would talk past a refusal that it means.
 
 A tool's schema has [probes of its own](bugs/gpt-oss-is-not-shown-a-tools-parameters.md). Earlier reasoning is not probed, since templates drop it on purpose. Nor are the tools that `tool_choice` forbids. A picture's mark is a part of its message's text.
 
 ## Cost
 
-A whole prompt takes as many renderings as before, but the one with probes is now as long as the prompt. One that lacks something takes up to six more trials.
+A whole prompt takes as many renderings as before, but the one with probes is now as long as the prompt. One that lacks something takes up to seven more trials.
 A template that refuses only the probes is not checked. A loss that only two arrangements together would cure is refused.

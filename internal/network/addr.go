@@ -18,13 +18,13 @@ func isPublic6(ip netip.Addr) bool { return ip.Is6() && ip.IsGlobalUnicast() && 
 // localIPs returns the addresses, other than loopback and link-local ones, that the
 // sockets can be reached at from the same network.
 func (h *Host) localIPs() []netip.Addr {
-	ips, _ := h.listLocalIPs() // If the system cannot list its interfaces, the node goes on without their addresses.
+	ips, _ := listLocalIPs(h.sockets.Addr().Addr()) // If the system cannot list its interfaces, the node goes on without their addresses.
 	return ips
 }
 
-// listLocalIPs is like localIPs, for a caller that must not take a failure for the loss of every address.
-func (h *Host) listLocalIPs() (ips []netip.Addr, err error) {
-	ips = []netip.Addr{h.sockets.Addr().Addr()}
+// listLocalIPs is like Host.localIPs, for sockets at an address, and for a caller that must not take a failure for the loss of every address.
+func listLocalIPs(listen netip.Addr) (ips []netip.Addr, err error) {
+	ips = []netip.Addr{listen}
 	if ips[0].IsUnspecified() {
 		var addrs []net.Addr
 		addrs, err = net.InterfaceAddrs()

@@ -274,7 +274,7 @@ func (r *reachMonitor) watchInterfaces() {
 	h := r.host
 	known := h.localIPs()
 	for ctxtime.Sleep(h.ctx, watchEvery) {
-		now, err := h.listLocalIPs()
+		now, err := listLocalIPs(h.sockets.Addr().Addr())
 		if err != nil || slices.Equal(now, known) {
 			continue
 		}

@@ -20,6 +20,8 @@ type arrangement struct {
 	rendersTools, rendersCalls, rendersResults bool
 	// alternates means that the user speaks first, and is answered before speaking again.
 	alternates bool
+	// hasUser means that the user speaks even if the conversation has only a system message.
+	hasUser bool
 	// wordsApart means that what the assistant said beside its calls is a message of its own, and never becomes reasoning.
 	wordsApart bool
 	// callsApart means that each call is a message of its own.
@@ -29,6 +31,7 @@ type arrangement struct {
 // remedies are the changes of an arrangement that may bring a text back, the least intrusive first.
 var remedies = []func(*arrangement){
 	func(l *arrangement) { l.alternates = true },
+	func(l *arrangement) { l.hasUser = true },
 	func(l *arrangement) { l.wordsApart = true },
 	func(l *arrangement) { l.callsApart = true },
 	func(l *arrangement) { l.rendersTools = false },

@@ -43,6 +43,9 @@ func (t *Template) finished(messages []engine.Message, system systemPlace) []eng
 	if t.alternates {
 		messages = alternating(messages)
 	}
+	if t.hasUser && !slices.ContainsFunc(messages, func(m engine.Message) bool { return m.Role == "user" }) {
+		messages = append(slices.Clip(messages), engine.Message{Role: "user", Content: emptyReply})
+	}
 	return messages
 }
 

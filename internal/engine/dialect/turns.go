@@ -44,9 +44,6 @@ func alternating(messages []engine.Message) (changed []engine.Message) {
 		}
 		changed = append(changed, m)
 	}
-	if !slices.ContainsFunc(changed, func(m engine.Message) bool { return m.Role == "user" }) {
-		changed = append(changed, engine.Message{Role: "user", Content: emptyReply})
-	}
 	return changed
 }
 
