@@ -130,6 +130,9 @@ func (s Service) unit(asRoot bool) string {
 	case asRoot:
 		confinement = rootConfinement
 		add("ReadWritePaths", "", s.Writable...)
+		// The engine needs a temporary folder. PrivateTmp would hide the models that root has imported from /tmp.
+		add("RuntimeDirectory", "", s.Name)
+		add("Environment", "TMPDIR=/run/", s.Name)
 	}
 	if asRoot { // The user's own settings are out of reach, so durable.WriteSecret needs another folder to fall back on.
 		add("StateDirectory", "", s.Name)

@@ -22,6 +22,12 @@ func TestRootsServiceCanWriteOnlyInItsFolder(t *testing.T) {
 	}
 }
 
+func TestRootsServiceHasATemporaryFolder(t *testing.T) {
+	if unit := (Service{Name: "kestrel-x"}).unit(true); !strings.Contains(unit, "RuntimeDirectory=\"kestrel-x\"\nEnvironment=\"TMPDIR=/run/kestrel-x\"\n") {
+		t.Errorf("the unit has none that it can write in:\n%s", unit)
+	}
+}
+
 func TestRootsServiceHasAFolderForSecrets(t *testing.T) {
 	for _, user := range []string{"", "somebody"} {
 		unit := Service{Name: "kestrel-x", User: user}.unit(true)
