@@ -42,6 +42,8 @@ type engineFlags struct {
 	noDraft            bool
 	// projector is the model's projector, in the commands that take a model's file.
 	projector string
+	// gpuChecksFile is no flag, but a file in the data folder.
+	gpuChecksFile string
 }
 
 func (e *engineFlags) declare(cmd *cobra.Command) {
@@ -80,6 +82,7 @@ func (e *engineFlags) isMissing() bool {
 func (e *engineFlags) llamaConfig(log *slog.Logger) llama.Config {
 	return llama.Config{
 		ChildArgs: []string{"engine", "child"}, ProjectorFile: e.projector, Log: log, KeepAlive: engine.Optional[time.Duration](e.keepAlive), SavedContextBytes: int64(e.savedContexts),
+		GPUChecksFile: e.gpuChecksFile,
 		Settings: llama.Settings{
 			Libraries: e.dir, CPUOnly: e.gpuLayers == 0, GPULayers: max(e.gpuLayers, 0),
 			GPUExperts: engine.Optional[int]{Value: e.gpuExperts, Given: e.gpuExperts >= 0},

@@ -250,6 +250,7 @@ func (env *environment) configure(cmd *cobra.Command) error {
 	if env.dir == "" {
 		return errors.New("this user has no home folder, so say where to keep data with --data")
 	}
+	env.node.engine.gpuChecksFile = filepath.Join(string(env.dir), "gpu-checks.json")
 	if !cmd.Flags().Changed("config") {
 		env.configPath = env.folderConfigPath()
 	} else if _, err := os.Stat(env.configPath); err != nil {

@@ -11,6 +11,6 @@
 **Fix.** None is known to be needed. The same tests pass on Vulkan's software device. With the check in `gpuGate.audit` taken out, `TestAnAbsentExpertOnAGPUIsNeverUsed` fails there in both of its cases, with wrong text. So it does test the guard.
 `TestAConversationOnAGPUOutlastsARestart` is for saved conversations, and needs a real GPU, so it has never run.
 
-**Meanwhile.** Run `kestrel doctor --gpu`, or give `--gpu-layers 0`.
+**Meanwhile.** [A GPU is used only once it has passed the guard's check on that machine](gpu-is-used-unchecked.md). That check does not cover saved or swapped conversations, or batches of 8,192.
 
 **Test.** `go test -run GPU ./internal/engine/llama`, on a machine with a GPU.

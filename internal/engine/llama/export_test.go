@@ -29,3 +29,6 @@ func (e *Engine) WantSpareOnGPU(bytes int64) { e.load.GPUSpareBytes = engine.Giv
 
 // AwaitIdle waits until the work that follows a turn is over.
 func (e *Engine) AwaitIdle() { e.afterTurn.Load().Wait() }
+
+// TrustGPU says whether engines use a GPU without checking it first.
+func (c *Config) TrustGPU(trusts bool) { c.trustsGPU = trusts }

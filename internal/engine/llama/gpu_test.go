@@ -29,6 +29,7 @@ func onAGPU(t *testing.T) (cfg llama.Config, device string, variants []llamatest
 	cfg = onCPU(t)
 	variants = llamatest.Variants()
 	cfg.CPUOnly = false
+	cfg.TrustGPU(true)
 	device = must(llama.Probe(t.Context(), cfg))
 	if device != theCPU {
 		t.Log("chosen automatically:", device)
@@ -268,6 +269,36 @@ func TestAGPUPassesTheDoctorsCheck(t *testing.T) {
 	cfg, _, _ := onAGPU(t)
 	if err := llama.CheckGuard(t.Context(), cfg); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAGPUIsUsedOnlyOnceItHasPassedItsCheck(t *testing.T) {
+	cfg, _, _ := onAGPU(t)
+	cfg.TrustGPU(false)
+	cfg.GPUChecksFile = filepath.Join(t.TempDir(), "checks.json")
+	w := openWeights(t, llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 1, Experts: 2}.Write(t))
+	usesGPU := func() bool {
+		e := w.engine(t, cfg)
+		defer e.Close()
+		must(0, e.Load(t.Context()))
+		return e.OnGPU()
+	}
+	// The check writes its model in the temporary folder.
+	usable := os.TempDir()
+	missing := filepath.Join(t.TempDir(), "missing")
+	if t.Setenv("TMPDIR", missing); usesGPU() {
+		t.Error("a GPU whose check could not be run is used")
+	}
+	if t.Setenv("TMPDIR", usable); !usesGPU() {
+		t.Fatal("a sound GPU is not used")
+	}
+	if t.Setenv("TMPDIR", missing); !usesGPU() {
+		t.Error("a GPU that has passed is checked again")
+	}
+	failed := strings.ReplaceAll(string(must(os.ReadFile(cfg.GPUChecksFile))), "true", "false")
+	must(0, os.WriteFile(cfg.GPUChecksFile, []byte(failed), 0o600))
+	if t.Setenv("TMPDIR", usable); usesGPU() {
+		t.Error("a GPU that has failed is used")
 	}
 }
 

@@ -49,12 +49,17 @@ type Config struct {
 	ContextFor func(model string) int
 	// ProjectorFile, unless it is empty, is the path of the projector for a model that package reference runs.
 	ProjectorFile string
+	// GPUChecksFile is where the verdicts of CheckGuard are kept. If it is empty, each engine checks the GPU before it uses that.
+	GPUChecksFile string
 	// ChildArgs are the command-line arguments that make this same program call child.Run. This
 	// package does not import package child itself, because a program that links it needs the
 	// system's C library.
 	ChildArgs []string
 	// Log receives the engine's log messages. If it is nil, they are discarded.
 	Log *slog.Logger
+
+	// trustsGPU is for the engines that are themselves part of a check.
+	trustsGPU bool
 }
 
 // SettingsFor returns the settings with which a model is loaded.
@@ -78,6 +83,8 @@ type Engine struct {
 	unloadOne func() bool
 	// architecture is the model's architecture, as its manifest states it.
 	architecture string
+	// hasCheckedGPU means that the engine has run the GPU's check itself, and has settled its device by that.
+	hasCheckedGPU bool
 	// isSelfTest means that the engine is part of the test of its build of llama.cpp.
 	isSelfTest bool
 	logits     atomic.Pointer[manifest.Hash]
@@ -430,6 +437,32 @@ func (e *Engine) startChild(ctx context.Context, f *feeder) (child *process, err
 	if err := e.checkBuild(ctx); err != nil {
 		return nil, err
 	}
+	loadsModel := e.load.File != "" || e.load.Manifest != nil
+	if loadsModel && !e.cfg.trustsGPU && !e.hasCheckedGPU {
+		e.load.GPUVerdicts = engine.Given(readVerdicts(e.cfg.GPUChecksFile))
+	}
+	child, err = e.loadInChild(ctx, f)
+	if errors.Is(err, ipc.ErrGPUUnchecked) {
+		if err := e.checkGPU(ctx, child.loaded.GPU); err != nil {
+			return nil, err
+		}
+		child, err = e.loadInChild(ctx, f)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if gpu := child.loaded.GPU; e.load.GPUVerdicts.Given && gpu != "" && !e.load.GPUVerdicts.Value[gpu] {
+		e.cfg.Log.Warn("the model runs on the CPU, because the GPU has failed its check; `kestrel doctor --gpu` repeats that", "gpu", gpu)
+	}
+	for _, why := range child.loaded.PassedOver {
+		e.cfg.Log.Warn("llama.cpp goes on without one of its backends, and may be slower for it", "err", why)
+	}
+	e.cfg.Log.Info("llama.cpp is ready", "device", child.loaded.Device, "context", child.loaded.ContextTokens, "pid", child.cmd.Process.Pid)
+	return child, nil
+}
+
+// loadInChild starts a child process, and has it load the model. If that load fails, it returns the stopped process with the error.
+func (e *Engine) loadInChild(ctx context.Context, f *feeder) (child *process, err error) {
 	child, err = durable.AwaitDescriptors(func() (*process, error) { return start(e.cfg.ChildArgs, e.load.Settings.Libraries) })
 	if err != nil {
 		return nil, err
@@ -443,13 +476,8 @@ func (e *Engine) startChild(ctx context.Context, f *feeder) (child *process, err
 	}
 	if err != nil {
 		child.stop()
-		return nil, err
 	}
-	for _, why := range child.loaded.PassedOver {
-		e.cfg.Log.Warn("llama.cpp goes on without one of its backends, and may be slower for it", "err", why)
-	}
-	e.cfg.Log.Info("llama.cpp is ready", "device", child.loaded.Device, "context", child.loaded.ContextTokens, "pid", child.cmd.Process.Pid)
-	return child, nil
+	return child, err
 }
 
 func (e *Engine) stopChild() {

@@ -47,7 +47,7 @@ func selfTest(ctx context.Context, cfg Config) error {
 	}
 	defer model.remove()
 
-	cfg = Config{ChildArgs: cfg.ChildArgs, Settings: Settings{
+	cfg = Config{ChildArgs: cfg.ChildArgs, trustsGPU: true, Settings: Settings{
 		Libraries: cfg.Libraries, CPUOnly: cfg.CPUOnly, GPULayers: cfg.GPULayers, ContextTokens: 1024, MemoryBytes: 1, HashLogits: true,
 	}}
 	first := []engine.Message{{Role: "user", Content: strings.Repeat("Why do kestrels hover? ", 18)}}

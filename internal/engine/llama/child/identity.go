@@ -31,10 +31,15 @@ func (m *model) openSavedContexts() *savedContexts {
 }
 
 // identity returns a hash of everything but the tokens on which the state of a context depends: the model, the settings,
-// the hardware, and the files of this program, llama.cpp and, on Linux, every other library that is loaded.
+// the hardware, and the code.
 func (m *model) identity() manifest.Hash {
 	facts := fmt.Appendln(nil, manifest.Sum(m.Manifest), m.contextTokens, m.batchTokens, m.threads, m.Settings.KeyType, m.Settings.ValueType,
 		m.device(), m.deviceName(m.deviceOfType(deviceCPU)), m.systemInfo())
+	return manifest.Sum(append(facts, m.describeCode()...))
+}
+
+// describeCode returns a description of the files of this program, llama.cpp and, on Linux, every other library that is loaded.
+func (m *model) describeCode() (facts []byte) {
 	program, _ := os.Executable()
 	if runtime.GOOS == "linux" {
 		program = "/proc/self/exe"
@@ -60,5 +65,5 @@ func (m *model) identity() manifest.Hash {
 			facts = fmt.Appendln(facts, variable)
 		}
 	}
-	return manifest.Sum(facts)
+	return facts
 }

@@ -78,7 +78,9 @@ func (p *parent) serve(c *command, cmd ipc.Command) {
 		if cmd.Load.FitsDisk {
 			p.locations = make(map[int]manifest.Location)
 		}
-		p.model, err = load(*cmd.Load, p)
+		if p.model, err = load(*cmd.Load, p); p.model != nil {
+			done.GPU = p.model.gpuIdentity
+		}
 	case cmd.Recall.Given:
 		done.Recalled, err = p.model.recall(cmd.Recall.Value)
 	case cmd.Projector != nil:

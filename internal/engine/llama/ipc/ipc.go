@@ -72,6 +72,9 @@ type Load struct {
 	FitsDisk bool
 	// GPUSpareBytes, if it is given, makes the Load fail with ErrGPUFull unless the GPU's free memory exceeds the plan's by that much.
 	GPUSpareBytes engine.Optional[int64]
+	// GPUVerdicts, if it is given, says by Done.GPU whether each GPU has passed the check of its guard. The model then goes on the CPU
+	// in place of one that has failed, and the Load fails with ErrGPUUnchecked for one that is not listed.
+	GPUVerdicts engine.Optional[map[string]bool]
 	// SavedDir, unless it is empty, is a folder in which up to SavedBytes of conversations are kept for after a restart.
 	SavedDir   string
 	SavedBytes int64
@@ -188,6 +191,8 @@ type Done struct {
 	Failure Failure
 	// Device describes the CPU or GPU on which a Load has put the model.
 	Device string
+	// GPU identifies the GPU that a Load has used, or would have, together with all the code that drives it. It is empty if there is none.
+	GPU string
 	// PassedOver has a sentence on each of llama.cpp's files that a Load has left out because it is damaged.
 	PassedOver []string
 	// ContextTokens is the size, in tokens, of the context that a Load has created.
@@ -213,6 +218,9 @@ var ErrNotNumbers = errors.New("the model's computation overflowed or gave no nu
 
 // ErrGPUFull means that a model was not loaded, because too little of the GPU's memory is free.
 var ErrGPUFull = errors.New("other models or programs have the GPU's memory")
+
+// ErrGPUUnchecked means that a model was not loaded, because its GPU has yet to be checked.
+var ErrGPUUnchecked = errors.New("the GPU has not been checked")
 
 // Failure carries an error from the child process to its parent. It preserves the error types that
 // callers need to distinguish. The zero value means no error.
@@ -243,6 +251,8 @@ func (f Failure) Err() error {
 		return ErrNotNumbers
 	case f.Text == ErrGPUFull.Error():
 		return ErrGPUFull
+	case f.Text == ErrGPUUnchecked.Error():
+		return ErrGPUUnchecked
 	case f.Text != "":
 		return errors.New(f.Text)
 	}
