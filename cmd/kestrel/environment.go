@@ -177,7 +177,7 @@ func reachRunningIn(ctx context.Context, dir string) (*control.Client, error) {
 
 // canAsk reports whether there is a user at a terminal who can answer a question.
 func (env *environment) canAsk() bool {
-	return progress.IsTerminal(os.Stdin) && progress.IsTerminal(env.stderr)
+	return progress.IsTerminal(os.Stdin) && progress.IsTerminal(env.stderr) && !interrupt.InBackground()
 }
 
 // ask prints a question, and returns the line that the user types, trimmed and in lower case.
