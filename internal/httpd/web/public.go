@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/httpd/release"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -185,6 +186,8 @@ type swarmSummary struct {
 	Chatters, Donors int
 	Disk, Lack       units.Bytes
 	Models           []modelSummary
+	// Suggested is the model that the page's command names. It is empty if the command needs none.
+	Suggested string
 	// Invite is the swarm's public invite. It is empty if the swarm has none, or this tracker was not started with it.
 	Invite string
 
@@ -227,6 +230,11 @@ func summarise(c catalog.Catalog, library *metadata.Store, status wire.Status) s
 	default:
 		s.Healthy = true
 		s.Health = "Every model has enough copies"
+	}
+	// A projector counts for the swarm's health, but is no model that a visitor could run.
+	s.Models = slices.DeleteFunc(s.Models, func(m modelSummary) bool { return m.Facts.Purpose == gguf.Projecting })
+	if at := slices.IndexFunc(s.Models, func(m modelSummary) bool { return m.Facts.Purpose == gguf.Chat }); at >= 0 && len(s.Models) > 1 {
+		s.Suggested = s.Models[at].Name
 	}
 	return s
 }
