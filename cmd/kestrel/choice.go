@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -30,9 +31,27 @@ func (l *modelNames) String() string { return strings.Join(*l, ",") }
 
 func (*modelNames) Type() string { return "models" }
 
+// typedOnce is a flag of models that refuses to be repeated on one command line, if that would drop some of them.
+type typedOnce struct {
+	pflag.Value
+	env *environment
+}
+
+func (f typedOnce) Set(text string) error {
+	before := f.String()
+	err := f.Value.Set(text)
+	isBeingTyped := f.env.cmd == nil // Any later value is a change of the setting.
+	after := strings.Split(f.String(), ",")
+	isDropped := func(name string) bool { return !slices.Contains(append(after, "", "true", "false"), name) }
+	if err == nil && isBeingTyped && slices.ContainsFunc(strings.Split(before, ","), isDropped) {
+		return fmt.Errorf("give that flag once, with commas between the models, as in %s,%s", before, text)
+	}
+	return err
+}
+
 func declareChoice(env *environment, cmd *cobra.Command) {
-	cmd.Flags().Var(&env.node.only, "only", "as a donor, take copies only of these models, as in --only qwen3,glm")
-	cmd.Flags().Var(&env.node.except, "except", "as a donor, take no copies of these models, as in --except qwen3,glm")
+	cmd.Flags().Var(typedOnce{&env.node.only, env}, "only", "as a donor, take copies only of these models, as in --only qwen3,glm")
+	cmd.Flags().Var(typedOnce{&env.node.except, env}, "except", "as a donor, take no copies of these models, as in --except qwen3,glm")
 	settings.Declare(cmd.Flags(), "only")
 	settings.Declare(cmd.Flags(), "except")
 }

@@ -45,7 +45,7 @@ func (f *mirrorFlag) String() string {
 func (*mirrorFlag) Type() string { return "models" }
 
 func declareMirror(env *environment, cmd *cobra.Command) {
-	cmd.Flags().Var(&env.node.mirror, "mirror", "as a donor, keep all of every model, or of those named, as in --mirror=qwen3,glm")
+	cmd.Flags().Var(typedOnce{&env.node.mirror, env}, "mirror", "as a donor, keep all of every model, or of those named, as in --mirror=qwen3,glm")
 	cmd.Flags().Lookup("mirror").NoOptDefVal = "true"
 	settings.Declare(cmd.Flags(), "mirror")
 }

@@ -2,8 +2,10 @@ package donor
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
@@ -14,10 +16,25 @@ type Choice struct {
 	Only, Except []string
 }
 
-// Wants reports whether the owner wants copies of the model with a name.
+// names reports whether a list has a model's name, or that name without its tag.
+func names(list []string, model string) bool {
+	bare, _, _ := strings.Cut(model, ":")
+	return slices.Contains(list, model) || slices.Contains(list, bare)
+}
+
+// Wants reports whether the owner wants copies of the model with a name. A chosen name that has no tag stands for all of its tags.
 func (c Choice) Wants(name string) bool {
-	named := len(c.Only) == 0 || slices.Contains(c.Only, name)
-	return named && !slices.Contains(c.Except, name)
+	named := len(c.Only) == 0 || names(c.Only, name)
+	return named && !names(c.Except, name)
+}
+
+// wantsEntry is like Wants, but a projector goes with the models that see by it, unless the owner has named the projector itself.
+func (c Choice) wantsEntry(name string, users []string) bool {
+	isNamed := slices.Contains(c.Only, name) || slices.Contains(c.Except, name)
+	if isNamed || users == nil {
+		return c.Wants(name)
+	}
+	return slices.ContainsFunc(users, c.Wants)
 }
 
 // unwanted returns the released and staged models of a catalogue that the owner leaves out.
@@ -25,8 +42,15 @@ func (c Choice) unwanted(signed catalog.Catalog) (models []manifest.ModelID) {
 	if len(c.Only)+len(c.Except) == 0 {
 		return nil
 	}
-	for _, m := range signed.All() {
-		if !c.Wants(m.Name) {
+	all := signed.All()
+	for _, m := range all {
+		var users []string
+		for i := 0; m.Facts.Purpose == gguf.Projecting && i < len(all); i++ {
+			if strings.HasPrefix(all[i].Facts.Projector, m.Name+"@") {
+				users = append(users, all[i].Name)
+			}
+		}
+		if !c.wantsEntry(m.Name, users) {
 			models = append(models, m.ID())
 		}
 	}
@@ -36,6 +60,6 @@ func (c Choice) unwanted(signed catalog.Catalog) (models []manifest.ModelID) {
 // unknown returns the chosen names that a catalogue does not have, which may be mistyped.
 func (c Choice) unknown(signed catalog.Catalog) []string {
 	return slices.DeleteFunc(slices.Concat(c.Only, c.Except), func(name string) bool {
-		return slices.ContainsFunc(signed.All(), func(m catalog.Model) bool { return m.Name == name })
+		return slices.ContainsFunc(signed.All(), func(m catalog.Model) bool { return names([]string{name}, m.Name) })
 	})
 }

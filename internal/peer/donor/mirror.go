@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -43,17 +45,26 @@ type Mirrored struct {
 // Any reports whether the donor is a mirror.
 func (c Mirrored) Any() bool { return c.All || len(c.Names) > 0 }
 
-func (c Mirrored) includes(m *manifest.Manifest) bool {
-	return (c.All || slices.Contains(c.Names, m.Name())) && c.Within.Wants(m.Name())
+// includes reports whether one of the listed models is mirrored.
+func (c Mirrored) includes(m *manifest.Manifest, listed []*manifest.Manifest) bool {
+	var users []string
+	for i := 0; m.Traits().Purpose == gguf.Projecting && i < len(listed); i++ {
+		if strings.HasPrefix(listed[i].Traits().Projector, m.Name()+"@") {
+			users = append(users, listed[i].Name())
+		}
+	}
+	isChosen := c.All || (len(c.Names) > 0 && Choice{Only: c.Names}.wantsEntry(m.Name(), users))
+	return isChosen && c.Within.wantsEntry(m.Name(), users)
 }
 
 func (c Mirrored) includesAll(models []*manifest.Manifest) bool {
-	return !slices.ContainsFunc(models, func(m *manifest.Manifest) bool { return !c.includes(m) })
+	return !slices.ContainsFunc(models, func(m *manifest.Manifest) bool { return !c.includes(m, models) })
 }
 
 // Has reports whether a slice is in a released or staged version of a mirrored model.
 func (c Mirrored) Has(meta *metadata.Store, h manifest.Hash) bool {
-	return slices.ContainsFunc(meta.Models(), func(m *manifest.Manifest) bool { return c.includes(m) && m.Contains(h) })
+	listed := meta.Models()
+	return c.Any() && slices.ContainsFunc(listed, func(m *manifest.Manifest) bool { return m.Contains(h) && c.includes(m, listed) })
 }
 
 // A Mirror makes a donor fetch all of some models, beside what the trackers order. Its copies are reported and counted like any others.
@@ -114,7 +125,7 @@ func (m *Mirror) countMissing() (all []manifest.Ref, bytes int64) {
 	count := &missingCount{models: d.cfg.Metadata.Models(), lostBytes: m.lostBytes.Load()}
 	seen := make(map[manifest.Hash]bool)
 	for _, model := range count.models {
-		if !m.models.includes(model) {
+		if !m.models.includes(model, count.models) {
 			continue
 		}
 		for i := range model.Len() {
@@ -133,8 +144,9 @@ func (m *Mirror) noteLoss(e store.Event) {
 	if e.Kind != store.Dropped {
 		return
 	}
-	for _, model := range m.donor.cfg.Metadata.Models() {
-		if refs := model.Refs(e.Hash); len(refs) > 0 && m.models.includes(model) {
+	listed := m.donor.cfg.Metadata.Models()
+	for _, model := range listed {
+		if refs := model.Refs(e.Hash); len(refs) > 0 && m.models.includes(model, listed) {
 			m.lostBytes.Add(int64(model.Slice(int(refs[0].Index)).Bytes))
 			return
 		}
@@ -242,11 +254,7 @@ func (m *Mirror) missing() (batch []manifest.Ref) {
 
 func (m *Mirror) warnOfUnknownNames() {
 	signed := m.donor.cfg.Metadata.Catalog()
-	unknown := slices.DeleteFunc(slices.Clone(m.models.Names), func(name string) bool {
-		_, released := signed.Named(name)
-		_, staged := signed.StagedNamed(name)
-		return released || staged
-	})
+	unknown := Choice{Only: m.models.Names}.unknown(signed)
 	if len(unknown) > 0 && signed.Version > 0 {
 		m.unknown.Do(func() {
 			m.donor.cfg.Log.Warn("the swarm has no model of this name to mirror yet; `kestrel list` shows those that it has", "names", unknown)
