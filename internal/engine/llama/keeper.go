@@ -52,6 +52,8 @@ type keeper struct {
 	mu sync.Mutex
 	// checks holds the latest successful check of each slice's file, indexed by slice.
 	checks []check
+	// dropped lists the dense slices whose files have been found damaged, and so deleted, since the last call of restoreDense.
+	dropped []int
 }
 
 // A check records when a slice's file was last found intact. The zero value means that the file has
@@ -89,7 +91,38 @@ func (k *keeper) observe(slice int, read func() error) error {
 
 // verify reads a slice's file, and reports whether it is intact.
 func (k *keeper) verify(slice int) bool {
-	return k.observe(slice, func() error { return k.cache.Verify(slice) }) == nil
+	_, absent := k.cache.Modified(slice)
+	err := k.observe(slice, func() error { return k.cache.Verify(slice) })
+	if err != nil && absent == nil && slice < k.layout.Dense() {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.dropped = append(k.dropped, slice)
+	}
+	return err == nil
+}
+
+// restoreDense writes back the dense slices that verify has dropped. It must follow any reading that can be interrupted, since no
+// turn begins without their files, and would ask the network for them.
+func (k *keeper) restoreDense(ctx context.Context, recall recaller) {
+	k.mu.Lock()
+	dropped := k.dropped
+	k.dropped = nil
+	k.mu.Unlock()
+	for _, slice := range dropped {
+		if k.cache.Ready([]int{slice}) {
+			continue
+		}
+		if data, err := recall(ctx, slice); err == nil {
+			_ = k.cache.Restore(slice, data) // A turn that needs the slice then fetches it.
+		}
+	}
+}
+
+// unsettled returns the last turn's slices that are gone, or have not been read since it began.
+func (k *keeper) unsettled() []int {
+	return slices.DeleteFunc(slices.Clone(k.kept), func(slice int) bool {
+		return k.cache.Ready([]int{slice}) && k.lastCheck(slice).at.After(k.neededAt[slice])
+	})
 }
 
 func (k *keeper) lastCheck(slice int) check {
@@ -98,7 +131,7 @@ func (k *keeper) lastCheck(slice int) check {
 	return k.checks[slice]
 }
 
-// rereadDense does what it can of a turn's reading while that computes, so that its end need not wait. It leaves any damage to finishTurn.
+// rereadDense does what it can of a turn's reading while that computes, so that its end need not wait.
 func (k *keeper) rereadDense() {
 	dense := k.layout.DenseSlices()
 	k.sortByLastCheck(dense)

@@ -226,7 +226,10 @@ func (e *Engine) chat(ctx context.Context, req engine.Request, emit func(engine.
 		began := time.Now()
 		var reading sync.WaitGroup
 		if f.keeper != nil && e.afterTurn.Load() != nil { // A first turn has only just read the dense weights.
-			reading.Go(f.keeper.rereadDense)
+			reading.Go(func() {
+				f.keeper.rereadDense()
+				f.keeper.restoreDense(e.closed, child.recall)
+			})
 		}
 		reply := engine.Message{Role: "assistant"}
 		done, err = child.do(ctx, ipc.Command{Chat: &req, LocalLayers: f.localLayers()}, f, func(piece engine.Piece) error {
@@ -236,6 +239,7 @@ func (e *Engine) chat(ctx context.Context, req engine.Request, emit func(engine.
 		})
 		reading.Wait()
 		if err != nil {
+			e.resumeScrub(child)
 			return emitted, err
 		}
 		e.logits.Store(new(done.Logits))
@@ -291,8 +295,29 @@ func (e *Engine) keep(ctx context.Context, child *process, began time.Time, used
 	if keeper.kept == nil {
 		return err // YieldDisk has been called meanwhile.
 	}
+	e.startScrub(child, left, next)
+	return err
+}
 
+// resumeScrub has the keeper go on with the last turn that succeeded, after one that has interrupted it and failed.
+func (e *Engine) resumeScrub(child *process) {
+	keeper := e.feeder.keeper
+	if keeper == nil {
+		return
+	}
+	e.keeping.Lock()
+	defer e.keeping.Unlock()
+	e.endScrub()
+	if keeper.kept != nil && child.alive() {
+		e.startScrub(child, keeper.unsettled(), nil)
+	}
+}
+
+// startScrub begins the work between turns. The caller must hold e.keeping.
+func (e *Engine) startScrub(child *process, left []int, next *engine.Request) {
+	keeper := e.feeder.keeper
 	work := new(background)
+	var ctx context.Context
 	ctx, work.cancel = context.WithCancel(e.closed)
 	work.Go(func() {
 		if next != nil && child.loaded.Device == ipc.TheCPU && !child.wanted() {
@@ -302,9 +327,9 @@ func (e *Engine) keep(ctx context.Context, child *process, began time.Time, used
 			_, _ = child.do(ctx, ipc.Command{Chat: next, OnlyPrepare: true}, &f, nil)
 		}
 		keeper.scrub(ctx, left, child.recall)
+		keeper.restoreDense(e.closed, child.recall)
 	})
 	e.afterTurn.Store(work)
-	return err
 }
 
 // YieldDisk says that a turn of another model has begun, which now has the first claim on the disk. The engine stops

@@ -4,6 +4,7 @@ package llama_test
 // even if it was computed from memory alone. That is the design's promise 3.
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -168,4 +169,22 @@ func TestTheExpertsOfARememberedBeginningStayOnDisk(t *testing.T) {
 	chat(t, c.engine, req)
 	c.damageFiles(overwrite)
 	c.repeatAlone(req)
+}
+
+func TestAStoppedReplyWritesBackTheDenseWeightsThatItFindsRotten(t *testing.T) {
+	t.Parallel()
+	c := newLoadedChatter(t, llamatest.Model{Arch: llamatest.Mixtral, Dense: true, Layers: 1}.Write(t), 0, onCPU(t))
+	chat(t, c.engine, ask("Hi"))
+	c.engine.AwaitIdle()
+	c.endSwarm()
+	c.damageFiles(rotSilently)
+	stopped := errors.New("the user has stopped it")
+	if _, err := c.engine.Chat(t.Context(), ask("Hi"), func(engine.Piece) error { return stopped }); !errors.Is(err, stopped) {
+		t.Fatal(err)
+	}
+	for i := range c.swarm.Model.Len() {
+		if _, err := c.node.Store().Read(c.swarm.Model.Slice(i), nil); err != nil {
+			t.Errorf("%s: %v", c.swarm.Model.Describe(i), err)
+		}
+	}
 }

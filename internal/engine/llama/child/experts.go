@@ -119,6 +119,16 @@ func (e *experts) usedBy(node *tensor) (used *stack, err error) {
 	return used, nil
 }
 
+// tableViewedBy returns the lookup table of which a graph's node is a view, or nil.
+func (e *experts) tableViewedBy(node *tensor) *table {
+	for _, t := range e.tables {
+		if node.viewOf == t.tensor && slices.Contains(e.viewOps, node.op) {
+			return t
+		}
+	}
+	return nil
+}
+
 // tableReadBy returns the lookup table whose rows a graph's node reads, or nil.
 func (e *experts) tableReadBy(node *tensor) (*table, error) {
 	for _, t := range e.tables {

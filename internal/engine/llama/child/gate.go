@@ -4,6 +4,7 @@ package child
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"unsafe"
 
@@ -79,6 +80,24 @@ func (g *cpuGate) pass(b *backend, whole *graph) error {
 		loaded   routing
 	)
 	for i, node := range nodes {
+		// For a picture, Gemma 3n reads one row of its table through a view. That points at the row's copy until the pass ends.
+		if t := g.tableViewedBy(node); t != nil {
+			if err := g.compute.run(b, whole, nodes[computed:i]); err != nil {
+				return err
+			}
+			computed = i
+			rows, err := t.viewed(node)
+			if err != nil {
+				return err
+			}
+			defer func(unreadable uintptr) {
+				node.data = unreadable
+				runtime.KeepAlive(rows)
+			}(node.data)
+			node.data = addressOf(rows)
+			loaded = routing{} // Other chats may have computed meanwhile.
+			continue
+		}
 		t, err := g.tableReadBy(node)
 		if err != nil {
 			return err

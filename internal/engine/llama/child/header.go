@@ -154,20 +154,22 @@ func withoutUnusedBlocks(header *gguf.Header) (*gguf.Header, error) {
 	}))
 }
 
-// widenGate gives an attention gate of Laguna the width that it has in the model's files. The loader
-// always makes one with a row for each head, but Laguna M.1 has a row for each element. The graph
-// goes by the tensor's shape.
-func (l *library) widenGate(header *gguf.Header, t *tensor, described gguf.Tensor) error {
+// widen gives a tensor the width that it has in the model's files, where the ordinary loader would look there. The other always makes
+// the narrower form, and the graph goes by the tensor's shape. Laguna M.1's attention gate has a row for each element, and not each
+// head. Jina's embedder for code keeps a layer's gate and its way up in one tensor.
+func (l *library) widen(header *gguf.Header, t *tensor, described gguf.Tensor) error {
 	arch, _ := header.Metadata.String(gguf.KeyArchitecture)
-	isGate := arch == "laguna" && strings.HasSuffix(described.Name, ".attn_gate.weight")
-	isWider := len(described.Dims) == 2 && described.Dims[0] == t.dims[0] && described.Dims[1] > t.dims[1]
-	if !isGate || !isWider {
+	part, hasTwoForms := map[string]string{"laguna": ".attn_gate.weight", "jina-bert-v2": ".ffn_up."}[arch]
+	last := len(described.Dims) - 1
+	isWider := (last == 0 || last == 1) && slices.Equal(described.Dims[:last], t.dims[:last]) && described.Dims[last] > t.dims[last]
+	if !hasTwoForms || !strings.Contains(described.Name, part) || !isWider {
 		return nil
 	}
 	kind := l.bufferTypeOf(t.buffer)
-	t.dims[1] = described.Dims[1]
-	t.strides[2] = t.strides[1] * t.dims[1]
-	t.strides[3] = t.strides[2]
+	for outer := last + 1; outer < len(t.strides); outer++ {
+		t.strides[outer] = t.strides[outer] / t.dims[last] * described.Dims[last]
+	}
+	t.dims[last] = described.Dims[last]
 	buffer := l.allocate(kind, l.allocationBytes(kind, t))
 	t.buffer = 0
 	t.data = 0

@@ -10,7 +10,7 @@ func (m *model) prepareTurn(req engine.Request, p *parent) error {
 	if m.layering == nil || m.layering.unsafe || m.beyondRAM {
 		return nil
 	}
-	pictures := m.newViewer(req)
+	pictures := m.newViewer(req, p)
 	defer pictures.close()
 	_, prompt, err := m.begin(req, pictures, p)
 	if err != nil || len(prompt)+pictures.extraCells >= m.contextTokens {

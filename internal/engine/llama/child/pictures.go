@@ -43,6 +43,8 @@ type layout struct {
 // A viewer shows the pictures of one chat to the model.
 type viewer struct {
 	*model
+	// done is closed when the chat is cancelled.
+	done <-chan struct{}
 	// pictures holds the chat's pictures by their marks, and tiles says where each tile is from, by its tokens as text.
 	pictures map[string]engine.Picture
 	tiles    map[string]tile
@@ -58,8 +60,8 @@ type tile struct {
 	chunk int
 }
 
-func (m *model) newViewer(req engine.Request) *viewer {
-	v := &viewer{model: m, pictures: make(map[string]engine.Picture), tiles: make(map[string]tile)}
+func (m *model) newViewer(req engine.Request, p *parent) *viewer {
+	v := &viewer{model: m, done: p.command.Done(), pictures: make(map[string]engine.Picture), tiles: make(map[string]tile)}
 	for _, message := range req.Messages {
 		for _, picture := range message.Pictures {
 			v.pictures[picture.Mark()] = picture
@@ -219,7 +221,24 @@ func (v *viewer) encode(tokens []token, context contextHandle, position int) (de
 		}
 	}
 	chunk := p.chunkAt(v.chunks, uint64(t.chunk))
-	if p.encode(p.handle, chunk) != 0 {
+	locked := false
+	v.stepAside(func() {
+		select {
+		case p.encoding <- struct{}{}:
+			locked = true
+		case <-v.done:
+		}
+	})
+	if !locked {
+		return nil, errCancelled
+	}
+	defer func() { <-p.encoding }()
+	p.interrupted = false
+	status := p.encode(p.handle, chunk)
+	if p.interrupted {
+		return nil, errCancelled
+	}
+	if status != 0 {
 		return nil, v.failure("encode an image")
 	}
 	// Another chat may encode a tile before this one has been read.

@@ -22,6 +22,10 @@ type projector struct {
 	handle uintptr
 	// layouts remembers the pictures of recent prompts by their marks, so that a later turn need not decode them.
 	layouts map[string]layout
+	// encoding is a lock that a chat holds while it encodes a tile, during which others may compute.
+	encoding chan struct{}
+	// interrupted means that the latest tile has been given up.
+	interrupted bool
 
 	defaults    func() projectorParams                                                               `c:"mtmd_context_params_default"`
 	load        func(path string, _ modelHandle, _ projectorParams) uintptr                          `c:"mtmd_init_from_file"`
@@ -101,7 +105,7 @@ func (m *model) loadProjector() (*projector, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &projector{layouts: make(map[string]layout)}
+	p := &projector{layouts: make(map[string]layout), encoding: make(chan struct{}, 1)}
 	if err := bind(find, p); err != nil {
 		return nil, err
 	}
@@ -111,10 +115,29 @@ func (m *model) loadProjector() (*projector, error) {
 	params.printTimings = false
 	params.threads = int32(m.threads)
 	params.marker = m.cString(pictureMarker)
+	params.hook[0] = m.betweenProducts(p)
 	if p.handle = p.load(m.projectorPath, m.handle, params); p.handle == 0 {
 		return nil, engine.Refuse("this model cannot be shown an image: %v", m.failure("load its projector"))
 	}
 	return p, nil
+}
+
+// betweenProducts returns ggml's callback for the nodes of a projector's graph. After each product of matrices it lets other chats
+// compute, and ends the graph if its own has been cancelled. One photo can take minutes.
+func (m *model) betweenProducts(p *projector) uintptr {
+	mulMat := m.op("MUL_MAT")
+	return purego.NewCallback(func(node *tensor, asksWhetherToStop bool, _ uintptr) uintptr {
+		answer := len(p.encoding) > 0 && node.op == mulMat
+		if !asksWhetherToStop {
+			m.yield()
+			p.interrupted = m.cancelled()
+			answer = !p.interrupted
+		}
+		if answer {
+			return 1
+		}
+		return 0
+	})
 }
 
 // pictureMarker is the text that mtmd is given in place of a prompt, so that its chunks are those of the picture alone.

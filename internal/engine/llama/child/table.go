@@ -58,6 +58,38 @@ func (t *table) gather(list *tensor) error {
 	rows := make([]int32, list.dims[0])
 	t.lib.tensorGet(list, (*byte)(unsafe.Pointer(&rows[0])), 0, 4*int64(len(rows)))
 
+	// Other chats may use the table while this one waits for a page.
+	gatheredBytes, err := t.read(rows)
+	if err == nil {
+		t.prepare(list, gatheredBytes)
+	}
+	return err
+}
+
+// maxViewRows limits the rows that a view of a table may cover, since they are all fetched.
+const maxViewRows = 1024
+
+// viewed fetches the bytes that a view of the table covers.
+func (t *table) viewed(view *tensor) ([]byte, error) {
+	rowBytes := t.strides[1]
+	start := int64(view.viewOffset)
+	end := start + t.lib.tensorBytes(view)
+	if end-start > maxViewRows*rowBytes {
+		return nil, fmt.Errorf("kestrel cannot run this architecture, because the operation %v reads too much of the lookup table %v", view, t.tensor)
+	}
+	var rows []int32
+	for row := start / rowBytes; row*rowBytes < end; row++ {
+		rows = append(rows, int32(row))
+	}
+	data, err := t.read(rows)
+	if err != nil {
+		return nil, err
+	}
+	return data[start%rowBytes:], nil
+}
+
+// read fetches some rows, and returns them in that order.
+func (t *table) read(rows []int32) ([]byte, error) {
 	// A piece says where one row of the lookup table lies in its page, and where in the gathered
 	// rows to copy it.
 	type piece struct{ from, to int64 }
@@ -65,17 +97,15 @@ func (t *table) gather(list *tensor) error {
 	bySlice := make(map[int][]piece)
 	for n, row := range rows {
 		if row < 0 || int64(row) >= t.dims[1] {
-			return fmt.Errorf("the model looked up row %d of %v, which does not exist", row, t.tensor)
+			return nil, fmt.Errorf("the model looked up row %d of %v, which does not exist", row, t.tensor)
 		}
 		slice, offset := t.pages.Locate(int64(row) * rowBytes)
 		bySlice[slice] = append(bySlice[slice], piece{from: offset, to: int64(n) * rowBytes})
 	}
-	// Other chats may use the table while this one waits for a page.
 	gatheredBytes := make([]byte, int64(len(rows))*rowBytes)
-	defer t.prepare(list, gatheredBytes)
 	wanted := slices.Sorted(maps.Keys(bySlice))
 	t.used.add(wanted)
-	return t.fetch(wanted, func(slice int, read reader) error {
+	return gatheredBytes, t.fetch(wanted, func(slice int, read reader) error {
 		page := make([]byte, t.pages.SliceExtent(slice).Length)
 		if err := read(page); err != nil {
 			return err
