@@ -193,7 +193,12 @@ func (m *Mirror) watchSources(ctx context.Context) {
 // any of the batch, since the trackers are already keeping the origin busy with first copies.
 func (m *Mirror) fetchSome(ctx context.Context) (gained int) {
 	batch := m.missing()
-	if len(batch) == 0 || !m.mayFetch() || !m.donor.cfg.Trackers.Led() {
+	switch trackers := m.donor.cfg.Trackers; {
+	case len(batch) == 0 || !m.mayFetch():
+		return 0
+	case !trackers.InTouch(): // The roll call plans nothing for a mirror's room, and stand-ins know the holders.
+		return m.fetchEach(ctx, batch[:min(len(batch), mirrorSample)], mirrorFetches)
+	case !trackers.Led():
 		return 0
 	}
 	if m.AwaitTrial != nil && m.models.includesAll(m.donor.cfg.Metadata.Models()) {
