@@ -12,7 +12,6 @@ import (
 	"errors"
 	"log/slog"
 	"regexp"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -103,11 +102,6 @@ type Engine struct {
 	keeping sync.Mutex
 	// afterTurn is the work that goes on between turns, or is nil.
 	afterTurn atomic.Pointer[background]
-}
-
-type background struct {
-	sync.WaitGroup
-	cancel context.CancelFunc
 }
 
 // New returns an engine that asks weights for each expert of m when the model's
@@ -272,75 +266,6 @@ func (e *Engine) Tokenize(ctx context.Context, req engine.Request) ([]int32, err
 	return done.Tokens, err
 }
 
-// nextTurn returns a request that begins as the conversation's next one is likely to. It returns nil if that will come at once, or never.
-func nextTurn(req engine.Request, reply engine.Message) *engine.Request {
-	if len(req.Messages) == 0 || len(reply.Calls) > 0 || req.Schema != nil {
-		return nil
-	}
-	req.Messages = append(slices.Clip(req.Messages), reply, engine.Message{Role: "user", Content: "?"})
-	return &req
-}
-
-// keep has the keeper finish a turn. Until the next turn begins or ends, the child then prepares for next, unless that is nil, and the
-// keeper goes on.
-func (e *Engine) keep(ctx context.Context, child *process, began time.Time, used []int, next *engine.Request) error {
-	keeper := e.feeder.keeper
-	if keeper == nil {
-		return nil
-	}
-	e.keeping.Lock()
-	defer e.keeping.Unlock()
-	e.endScrub()
-	left, err := keeper.finishTurn(ctx, began, used, child.recall)
-	if keeper.kept == nil {
-		return err // YieldDisk has been called meanwhile.
-	}
-	e.startScrub(child, left, next)
-	return err
-}
-
-// resumeScrub has the keeper go on with the last turn that succeeded, after one that has interrupted it and failed.
-func (e *Engine) resumeScrub(child *process) {
-	keeper := e.feeder.keeper
-	if keeper == nil {
-		return
-	}
-	e.keeping.Lock()
-	defer e.keeping.Unlock()
-	e.endScrub()
-	if keeper.kept != nil && child.alive() {
-		e.startScrub(child, keeper.unsettled(), nil)
-	}
-}
-
-// startScrub begins the work between turns. The caller must hold e.keeping.
-func (e *Engine) startScrub(child *process, left []int, next *engine.Request) {
-	keeper := e.feeder.keeper
-	work := new(background)
-	var ctx context.Context
-	ctx, work.cancel = context.WithCancel(e.closed)
-	work.Go(func() {
-		if next != nil && child.loaded.Device == ipc.TheCPU && !child.wanted() {
-			// If this fails, the next turn only has more to evaluate.
-			f := e.feeder
-			f.onlyLocal = true
-			_, _ = child.do(ctx, ipc.Command{Chat: next, OnlyPrepare: true}, &f, nil)
-		}
-		keeper.scrub(ctx, left, child.recall)
-		keeper.restoreDense(e.closed, child.recall)
-	})
-	e.afterTurn.Store(work)
-}
-
-// YieldDisk says that a turn of another model has begun, which now has the first claim on the disk. The engine stops
-// writing back the slices of its own last turn, since that could evict the other's.
-func (e *Engine) YieldDisk() {
-	e.keeping.Lock()
-	defer e.keeping.Unlock()
-	e.endScrub()
-	e.feeder.keeper.kept = nil
-}
-
 // Footprint describes what a loaded model takes.
 type Footprint struct {
 	// Device names the CPU or GPU that it runs on.
@@ -361,13 +286,6 @@ func (e *Engine) Footprint() (f Footprint) {
 		f.MemoryBytes = int64(memory.RSS)
 	}
 	return f
-}
-
-func (e *Engine) endScrub() {
-	if work := e.afterTurn.Load(); work != nil {
-		work.cancel()
-		work.Wait()
-	}
 }
 
 // Logits returns a hash of the logits of every token of the last finished reply, if
