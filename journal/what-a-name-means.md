@@ -4,7 +4,7 @@
 
 ## The problem
 
-`run`, `show`, `stop` and the swarm's APIs each knew a part of these rules, and `serve --file` knew none. So a preset was [dropped with a tag](bugs/preset-is-dropped-for-a-tagged-model.md), under `serve --file`, and [when a model took its name](bugs/preset-conversation-changes-model.md), and it [overruled a flag](bugs/another-preset-changes-a-reply.md). Each time the answer had status 200.
+`run`, `show`, `stop` and the swarm's APIs each knew a part of these rules, and `serve --file` knew none. So a preset was [dropped with a tag](bugs/preset-is-dropped-for-a-tagged-model.md), [under `serve --file`](bugs/serve-file-ignores-presets.md), and [when a model took its name](bugs/preset-conversation-changes-model.md), and it [overruled a flag](bugs/another-preset-changes-a-reply.md). Each time the answer had status 200.
 
 ## Options
 

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -45,4 +46,22 @@ func TestAContextThatIsTypedIsNeverOverruledByAPreset(t *testing.T) {
 	m.run("config", "context", "512")
 	m.daemon("serve")
 	m.begin("run", "m", "Hi", "--max-tokens", "1", "--context", "512").fail("a preset gives m a context of 256")
+}
+
+func TestServeFileTakesPresets(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	file := generate(t, 1)
+	name := strings.TrimSuffix(filepath.Base(file), ".gguf")
+	m.run("preset", name, "--system", "Be brief.")
+	m.run("preset", "terse", name, "--system", "Be brief.")
+	want := m.run("run", "--file", file, prompt, "--max-tokens", "12", "--system", "Be brief.")
+	url := m.daemon("serve", "--file", file).URL
+	for _, asked := range []string{name, "terse"} {
+		var reply struct{ Response string }
+		askAPI(t, url+"/api/generate", `{"model": "`+asked+`", "prompt": "`+prompt+`", "stream": false, "options": {"num_predict": 12, "temperature": 0}}`, &reply)
+		if reply.Response != want {
+			t.Errorf("%s gives %q, and the file with the preset's settings %q", asked, reply.Response, want)
+		}
+	}
 }
