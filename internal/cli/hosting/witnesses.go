@@ -96,6 +96,18 @@ func bearOut(c catalog.Catalog, members []wire.Member) bool {
 	return donors >= minWitnesses && len(impartial) >= max(1, min(minWitnesses, others))
 }
 
+// awaitFresh gives a tracker that has just started the time to become sure of its catalogue, and reports whether one is.
+func awaitFresh(ctx context.Context, seed *node.Seed) bool {
+	ctx, cancel := context.WithTimeout(ctx, CatchUpPatience)
+	defer cancel()
+	for !seed.TrackerClient().Freshen(ctx) {
+		if !seed.TrackerClient().InTouch() || !ctxtime.Sleep(ctx, time.Second) {
+			return false
+		}
+	}
+	return true
+}
+
 // checkKnowsPublishers returns an error if the folder may lack a publisher's revocation.
 func (s *startup) checkKnowsPublishers(ctx context.Context, seed *node.Seed) error {
 	const remedy = "the operator has run `kestrel invite NAME --publishes` there again, with the key from `kestrel invite --list` if the name is lost"
@@ -107,7 +119,7 @@ func (s *startup) checkKnowsPublishers(ctx context.Context, seed *node.Seed) err
 	switch {
 	case s.folder.MayBeOld(): // Donors may be out of date too, and this folder is known to be a copy.
 		return errors.New("it has been restored or copied, and signs for nobody until " + remedy)
-	case !seed.TrackerClient().Freshen(ctx):
+	case !awaitFresh(ctx, seed):
 		return errors.New("it has yet to hear from the swarm; try again in two minutes")
 	case doubts() && !s.hearWitnesses(ctx, seed):
 		return errors.New("it has restarted, and signs for nobody until two donors are online, which must not be publishers' alone and must be enrolled if any is, or " + remedy)

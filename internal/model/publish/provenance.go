@@ -35,9 +35,10 @@ type provenance struct {
 	milestones
 }
 
-// A fileBirth is a file's time of creation, and the hash of what was written to it then.
+// A fileBirth is a file's time of creation, its inode, and the hash of what was written to it then.
 type fileBirth struct {
 	Ns       int64         `json:"ns"`
+	Inode    uint64        `json:"inode"`
 	Contents manifest.Hash `json:"contents"`
 }
 
@@ -45,7 +46,7 @@ type fileBirth struct {
 func birthOf(path string) fileBirth {
 	contents, err := os.ReadFile(path)
 	if born := durable.BirthTime(path); err == nil && born.Unix() > 0 {
-		return fileBirth{born.UnixNano(), manifest.Sum(contents)}
+		return fileBirth{born.UnixNano(), durable.IDOf(path).Inode, manifest.Sum(contents)}
 	}
 	return fileBirth{}
 }
