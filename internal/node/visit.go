@@ -145,7 +145,7 @@ func VisitStandIns(ctx context.Context, ticket catalog.Signer, peers []wire.Peer
 			answer, err := standin.Swap(ctx, host, p, version, offered)
 			mu.Lock()
 			defer mu.Unlock()
-			if err == nil {
+			if err == nil || answer.CutShort {
 				answers[p.ID] = answer
 			}
 			return nil

@@ -319,6 +319,8 @@ type Swapped struct {
 	Envelope []byte
 	// Ticket is that of the invite which it has proved.
 	Ticket network.Ticket
+	// CutShort means that it had begun to send a catalogue, which did not arrive.
+	CutShort bool
 }
 
 // SwapCatalogs is like Swap, but returns only the envelope.
@@ -347,12 +349,17 @@ func Swap(ctx context.Context, host *network.Host, peer wire.Peer, version uint6
 	r := wire.NewReader(conn)
 	r.FieldLimit = maxDonorFieldBytes
 	r.Weights = wire.RefuseWeights
+	begun := false
+	r.Admit = func(h wire.Header) error {
+		begun = h.Kind == wire.KindCatalog
+		return nil
+	}
 	for {
 		switch m, err := r.Read(); m := m.(type) {
 		case *wire.Catalog:
-			return Swapped{m.Envelope, conn.Ticket()}, nil
+			return Swapped{Envelope: m.Envelope, Ticket: conn.Ticket()}, nil
 		case *wire.State, nil:
-			return Swapped{Ticket: conn.Ticket()}, err
+			return Swapped{Ticket: conn.Ticket(), CutShort: begun}, err
 		}
 	}
 }

@@ -29,10 +29,12 @@ func SurveySwarm(ctx context.Context, dir datadir.Dir, joined catalog.Invite) (S
 	heard, trackersErr := node.AskCatalogs(ctx, dir.WithKnownTrackers(joined), catalog.NewSigner())
 	fromPeers, peersErr := node.VisitStandIns(ctx, joined.Ticket, knownStandIns(dir, joined, newest), newest.Version, nil)
 	envelopes := heard.Envelopes
+	cutShort := false
 	tickets := make(map[wire.PeerID]catalog.Key)
 	for id, answer := range fromPeers {
 		envelopes = append(envelopes, answer.Envelope)
 		tickets[id] = catalog.Key(answer.Ticket)
+		cutShort = cutShort || answer.CutShort
 	}
 	for _, other := range envelopes {
 		if c, err := catalog.Verify(other, joined.Root); err == nil && c.Follows(newest) {
@@ -46,7 +48,10 @@ func SurveySwarm(ctx context.Context, dir datadir.Dir, joined catalog.Invite) (S
 	switch {
 	case len(heard.Admitted)+len(fromPeers) == 0:
 		s.Doubt = errors.New("no tracker, seed or donor answers")
-	case len(heard.Newest) == 0:
+	case len(heard.Newest) > 0:
+	case cutShort:
+		s.Doubt = errors.New("a member has a newer catalogue, but its link was too slow to deliver it; let your donor run for a while")
+	default:
 		s.Doubt = checkMostEnrolled(newest, tickets)
 	}
 	return s, errors.Join(trackersErr, peersErr, context.Cause(ctx))

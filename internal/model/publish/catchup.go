@@ -343,6 +343,8 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	for _, theirs := range withoutRetired(d.parent, copies) {
 		retire(&d.Catalog, theirs.Models...)
 	}
+	d.BannedPeers = withRoomFor(d, d.BannedPeers, copies[0].BannedPeers)
+	d.BannedNetworks = withRoomFor(d, d.BannedNetworks, copies[0].BannedNetworks)
 	d.removeSeeds(removedSeeds...)
 	d.banStolen(removedSeeds...)
 	if !d.HasPublicInvite() {
@@ -350,6 +352,16 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		_ = d.close()
 	}
 	return nil
+}
+
+// withRoomFor returns a joined list of bans without the last of those that the swarm lacks, if it is too long, and tells the operator of them.
+func withRoomFor[T comparable](d *draft, joined, swarms []T) []T {
+	own := without(joined, swarms...)
+	left := own[len(own)-min(len(own), max(0, len(joined)-catalog.MaxBans)):]
+	if len(left) > 0 {
+		d.conflicts = append(d.conflicts, fmt.Sprintf("The list of bans is full, so these of this folder's are left out: %v. Lift others, and ban these again.", left))
+	}
+	return without(joined, left...)
 }
 
 // trackersRemoved returns the trackers that was lists, and now does not.

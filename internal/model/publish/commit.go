@@ -3,6 +3,7 @@ package publish
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -305,6 +306,16 @@ func removeIfThere(path string) error {
 // catalogues with the same version.
 func (f *Folder) locked(do func() error) error {
 	return lockedUnless(f, func() error { return nil }, do)
+}
+
+// seedsPatience is how long a seed waits for the folder's lock, which a command that has been suspended may hold for good.
+const seedsPatience = 2 * time.Second
+
+// lockedSoon is like locked, but gives up after seedsPatience.
+func lockedSoon(f *Folder, do func() error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), seedsPatience)
+	defer cancel()
+	return lockedUnless(f, ctx.Err, do)
 }
 
 // lockedUnless is like locked, but gives up waiting, and does nothing, once check returns an error.

@@ -217,3 +217,17 @@ func TestAReleaseThatCannotBeKeptIsNotTakenBackAgainstTheFlag(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAJoinNamesTheBansThatDoNotFit(t *testing.T) {
+	swarm := newFolder(t)
+	f := backUp(t, swarm)
+	var ids []wire.PeerID
+	for i := range catalog.MaxBans {
+		ids = append(ids, wire.PeerID{9, byte(i), byte(i >> 8)})
+	}
+	check(t, swarm.Ban(ids, nil), f.Ban([]wire.PeerID{{8}}, networks("10.0.0.0/8")))
+	wantConflict(t, must(hearing(f, swarm).CatchUp(Unchosen, false)), "left out")
+	if c := must(f.Catalog()); !slices.Equal(c.BannedPeers, ids) || len(c.BannedNetworks) != 1 {
+		t.Errorf("the swarm's side has changed by %q", changes(must(swarm.Catalog()), c))
+	}
+}

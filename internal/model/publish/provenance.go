@@ -89,12 +89,12 @@ func (n provenanceNotes) saved() (p provenance, readable bool) {
 // that it is current.
 func (f *Folder) MayBeOld() bool { return settledProvenance(f).Unconfirmed }
 
-// settledProvenance is own, for a caller that does not hold the folder's lock. While a command has saved the catalogue but not
-// yet its provenance, the folder looks restored, so that answer is asked for again once the command has finished.
+// settledProvenance is own, for a caller that does not hold the folder's lock. A note that is read just as a command saves
+// may not match the catalogue, so that answer is asked for again once the command has finished.
 func settledProvenance(f *Folder) provenance {
 	p := f.notes.own()
-	if p.Unconfirmed {
-		_ = f.locked(func() error { // The first answer stands in a folder that can only be read.
+	if p.SavedNs == 0 {
+		_ = lockedSoon(f, func() error { // The first answer stands in a folder that can only be read.
 			p = f.notes.own()
 			return nil
 		})

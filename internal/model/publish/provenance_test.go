@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"testing/synctest"
 )
 
 func TestAKilledCommandDoesNotMakeTheFolderLookRestored(t *testing.T) {
@@ -59,4 +60,18 @@ func TestACommandThatIsStoppedWhileItWaitsForTheLockSignsNothing(t *testing.T) {
 	if err := f.locked(stopped.DiscardRetired); !errors.Is(err, context.Canceled) || must(f.Catalog()).Stamp() != was {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestASeedDoesNotWaitForASuspendedCommand(t *testing.T) {
+	f := backUp(t, newFolder(t))
+	publishTiny(t, f, "m", 1)
+	synctest.Test(t, func(t *testing.T) {
+		check(t, f.locked(func() error {
+			f.NoteAnnounced(must(f.Catalog()))
+			if !f.MayBeOld() {
+				t.Error("the copy passes for the original")
+			}
+			return nil
+		}))
+	})
 }

@@ -63,7 +63,7 @@ func (f *Folder) NoteAnnounced(c catalog.Catalog) {
 		return
 	}
 	// A seed may have the folder only to read, and then signs nothing either.
-	_ = f.locked(func() error {
+	_ = lockedSoon(f, func() error {
 		current, err := f.Catalog()
 		if err != nil {
 			return err
