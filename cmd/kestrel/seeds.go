@@ -16,7 +16,9 @@ func newSeedsCommand(env *environment) *cobra.Command {
 		Short: "List the swarm's seeds, or remove one",
 		Long: `A seed adds itself to the catalogue when it first starts. Every node trusts the seeds on that list, and no
 ban applies to them. So remove a seed that you no longer run, or whose key someone else may have. That also
-bans its id, so if you start it again, it makes a new key.`,
+bans its id, so if you start it again, it makes a new key.
+
+The first seed on the list is taken for the one whose folder you use, so its word confirms the catalogue.`,
 		Example: "  kestrel seeds\n  kestrel seeds --remove ID",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {

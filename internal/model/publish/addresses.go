@@ -13,7 +13,7 @@ import (
 
 // SeedAddress returns the address that ListSeed gives to a seed.
 func SeedAddress(c catalog.Catalog, id, formerly wire.PeerID, addr string) string {
-	others := c.DialableSeeds()
+	first := slices.IndexFunc(c.Seeds, func(seed wire.PeerID) bool { return c.SeedAddrs[seed] != "" })
 	switch {
 	case addr != "":
 		return addr
@@ -21,8 +21,8 @@ func SeedAddress(c catalog.Catalog, id, formerly wire.PeerID, addr string) strin
 		return c.SeedAddrs[id]
 	case slices.Contains(c.Seeds, formerly):
 		return c.SeedAddrs[formerly]
-	case len(others) > 0:
-		return others[len(others)-1].Addrs[0]
+	case first >= 0:
+		return c.SeedAddrs[c.Seeds[first]]
 	}
 	return ""
 }

@@ -51,6 +51,9 @@ func (f *Folder) ChangeTrackers(change func([]wire.Peer) ([]wire.Peer, error)) e
 // key, by which the server that was left behind knows to stop.
 func (f *Folder) MoveServer(change func([]wire.Peer) ([]wire.Peer, error), formerSeed, freshSeed wire.PeerID) error {
 	return f.update(func(d *draft) error {
+		if place := slices.Index(d.Seeds, formerSeed); place >= 0 && !slices.Contains(d.Seeds, freshSeed) {
+			d.Seeds[place] = freshSeed
+		}
 		d.addSeed(freshSeed, d.SeedAddrs[formerSeed])
 		d.removeSeeds(formerSeed)
 		d.banStolen(formerSeed)

@@ -351,3 +351,13 @@ func TestACatalogueIsInTheHistoryBeforeItIsReplaced(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestTheFirstSeedStaysFirstWithANewAddressOrKey(t *testing.T) {
+	f := newPublicFolder(t)
+	first := must(f.Catalog()).Seeds[0]
+	check(t, f.ListSeed(wire.PeerID{7}, wire.PeerID{}, "b.example:1"), f.ListSeed(first, first, "c.example:1"), f.ListSeed(wire.PeerID{8}, first, ""))
+	check(t, f.MoveServer(func(trackers []wire.Peer) ([]wire.Peer, error) { return trackers, nil }, wire.PeerID{8}, wire.PeerID{9}))
+	if seeds := must(f.Catalog()).Seeds; !slices.Equal(seeds, []wire.PeerID{{9}, {7}}) {
+		t.Errorf("the seeds are %v", seeds)
+	}
+}

@@ -27,7 +27,7 @@ func (f *Folder) SetSeeds(seeds []wire.PeerID) error {
 // no tracker answers. If addr is empty, the seed keeps the address that it has or formerly had.
 //
 // A seed that has neither was restored without its key or copied to another machine, and the two look
-// alike. It is given the address of the latest seed, which newcomers need in the first case. In the
+// alike. It is given the address of the first seed, which newcomers need in the first case. In the
 // second it costs a failed dial, because a handshake checks the id.
 func (f *Folder) ListSeed(id, formerly wire.PeerID, addr string) error {
 	return f.update(func(d *draft) error {
@@ -35,9 +35,13 @@ func (f *Folder) ListSeed(id, formerly wire.PeerID, addr string) error {
 			return ErrSeedBanned
 		}
 		addr = SeedAddress(d.Catalog, id, formerly, addr)
+		place := slices.IndexFunc(d.Seeds, func(listed wire.PeerID) bool { return listed == id || listed == formerly })
 		d.removeSeeds(id, formerly)
 		if len(d.Seeds) == catalog.MaxSeeds {
 			d.removeSeeds(d.likeliestDeadSeed())
+		}
+		if place >= 0 { // Trackers take the first seed's word for the operator's.
+			d.Seeds = slices.Insert(d.Seeds, place, id)
 		}
 		d.addSeed(id, addr)
 		if formerly != id && slices.Contains(d.parent.Seeds, formerly) {
