@@ -40,7 +40,7 @@ We took the 467 kB for a catalogue that was sent whole, though patches existed. 
 
 An endorsed ticket goes by half of its own key and half of its batch's, so no message, index or proof had to grow. The first 256 enrolments stay listed, because protocol 14 refuses endorsed tickets, and listed ones must be read in any case.
 
-The cost: whoever steals `invites/batch.key` can make enrolled invites that no catalogue shows. That thief has every ticket too, and `rotate-key --stolen-folder` revokes both. A restore loses the names of later invites, as before, but now also their list.
+The cost: whoever has a batch's key can make enrolled invites that no catalogue shows, so [it is now kept only in a crowded catalogue](bugs/stolen-keeps-a-thiefs-batch-invites.md). A restore loses the names of later invites, as before, but now also their list.
 
 ## What stands in the way
 

@@ -1,8 +1,7 @@
 # What a server may do before it has heard from the swarm
 
-**Decision, which stands.** Every start of a server counts as a restore, until two donors have borne its folder out, or the operator has said there who may do what. Until then it signs for no publisher, and `host` takes any newer catalogue. A takeover asks every donor that it knows, and stops if nobody answers.
+**Decision, which stands, except that `host` no longer [takes a newer catalogue into the folder](only-what-the-operator-accepts.md).** Every start of a server counts as a restore, until two donors have borne its folder out, or the operator has said there who may do what. Until then it signs for no publisher. A takeover asks every donor that it knows, and stops if nobody answers, or too few enrolled donors do.
 What is signed all the same in a stale folder is suspended as soon as the swarm is heard, and taken back by the join.
-A folder that has taken changes which no restore explains follows them, but signs nothing until the operator has accepted or undone them.
 
 ## The problem
 
@@ -49,9 +48,9 @@ It leaves the same bytes as a rollback: the swarm has changes under the operator
 |---|---|---|
 | takes nothing, and refuses to sign (56a64e4b) | The folder is stale until `catch-up`. | The operator is stopped, and told. |
 | takes the changes, and warns (7549b3a9) | right | A script goes on signing on top of the thief's changes. So does the seed, for a publisher whom the thief has appointed. |
-| **takes them, and refuses to sign** | Chats and repair go on. The next change needs one `catch-up`, which asks nothing. | The operator is stopped, and told. |
+| takes them, and refuses to sign (ed313c81) | Chats and repair go on. The next change needs one `catch-up`, which asks nothing. | The operator is stopped, and told. |
 
-A restore from a backup is different, since the copied files show it, and the operator who made them expects changes. There commands only warn, so that `host` is enough. A thief's change from between the backup and that start then passes for the operator's own, until they look or run `rotate-key --stolen`. Refusing there too would be simpler by 40 lines, but would bring back a step after every restore.
+A restore from a backup is different, since the copied files show it, and the operator who made them expects changes. There ed313c81 only warned, so that `host` was enough. Undoing what it had taken then went wrong in seven ways, and the first row is the rule again.
 
 ## Why the tests failed on a busy machine
 

@@ -1,0 +1,15 @@
+# A publisher who had once chatted in private replaced a model with one that nobody could fetch
+
+**Fixed.**
+
+**Found by** an outside test of publishers and successors.
+
+**How it showed.** `publish` succeeded, and newcomers got `no reachable holder`.
+
+**Cause.** An import was taken to mean that the machine serves the file.
+
+**Fix.** Her program asks for the release only once a tracker knows a source for every slice. Otherwise the version stays staged.
+
+**Cost.** The refusal takes 90 s.
+
+**Test.** Only the outside script shows the refusal: `private-publisher-replaces-a-model-with-nothing`.
