@@ -139,3 +139,34 @@ func TestAPublisherReleasesFromItsOwnMachine(t *testing.T) {
 		t.Errorf("the catalogue lists %v", c.All())
 	}
 }
+
+func TestAPublisherWhoseMachineUploadsNothingReplacesNothing(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	alice := newMachine(t)
+	alice.run("join", strings.TrimSpace(s.operator.run("invite", "alice", "--publishes", model)))
+	alice.beginChat("--private").wantReply(s.want)
+	alice.donate(1)
+	was := s.catalog().Stamp()
+	alice.begin("publish", generate(t, 2), "--name", model, "--no-profile").fail("private chat")
+	if s.catalog().Stamp() != was {
+		t.Error("the catalogue has changed")
+	}
+}
+
+func TestAPublisherAsksTheTrackersThatHerMachineKnows(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	alice, second := newMachine(t), newMachine(t)
+	alice.run("join", s.invite.String())
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	tracker := second.daemon("tracker", "--join", s.invite.String(), "--listen", addr)
+	s.operator.run("trackers", "--add", fmt.Sprintf("%x@%s", tracker.ID[:], addr))
+	eventually(t, "both know of the second tracker", func() bool {
+		alice.run("list")
+		return s.heard(alice, wire.Chatter).IsOperator(tracker.ID) && s.heard(second, wire.Tracker).IsOperator(tracker.ID)
+	})
+	s.tracker.kill()
+	alice.begin("withdraw", model).fail("may not publish") // Only a tracker can have told her that.
+}

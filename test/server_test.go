@@ -343,6 +343,9 @@ func TestASuccessorThatWasAwayAsksTheDonorsWhenTheServerIsGone(t *testing.T) {
 	if told := s.heard(peer, wire.Donor); told.Stamp() != c.Stamp() {
 		t.Errorf("the donor, which has no reason to dial the successor, has version %d", told.Version)
 	}
+	if left, _ := filepath.Glob(filepath.Join(heir.data, "successor-*.pem")); len(left) > 0 {
+		t.Errorf("the root key has a second copy: %v", left)
+	}
 }
 
 func TestASuccessorWhomNobodyAnswersStopsUnlessForcedAndThenHearsWhatItLacks(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
@@ -83,4 +84,17 @@ func TestCancellingAStagedVersionEndsTheWaitAndKeepsTheReleasedOne(t *testing.T)
 	s.operator.run("withdraw", "--staged", model)
 	release.fail("no longer staged")
 	s.volunteer().beginChat().wantReply(s.want)
+}
+
+func TestAWaitingReleaseNoticesAWithdrawalThatItSleptThrough(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.stage(generate(t, 2), "next")
+	release := s.operator.begin("release", "next", "--when-ready")
+	eventually(t, "the release waits", func() bool { return strings.Contains(release.stderr.String(), "Waiting") })
+	release.signal(syscall.SIGSTOP)
+	s.operator.run("publish", generate(t, 3), "--name", "next", "--no-profile")
+	s.operator.run("withdraw", "next")
+	release.signal(syscall.SIGCONT)
+	release.fail("withdrawn meanwhile")
 }

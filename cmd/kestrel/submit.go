@@ -92,6 +92,8 @@ func (s *submitter) publish(ctx context.Context, p *publisher, path string) erro
 		return errors.New("only the operator can publish a model with a projector")
 	case !node.InUse(s.env.dir.Node(wire.Donor)):
 		return errors.New("your machine is the first source of what you publish, so start `kestrel donate` here first")
+	case node.MayBePrivate(s.env.dir.Node(wire.Chatter)):
+		return errors.New("this data folder has had a private chat, so it uploads nothing that it imports; publish from another one")
 	case p.name != "" && !s.swarm.MayPublish(s.invite.Ticket.Key(), p.name):
 		return fmt.Errorf("this invite may not publish %q; the operator has allowed it %q", p.name, s.swarm.Publishers[s.invite.Ticket.Key()])
 	}
@@ -138,8 +140,7 @@ func (s *submitter) publish(ctx context.Context, p *publisher, path string) erro
 // release has a staged version released, once a tracker knows a source for every slice of it.
 func (s *submitter) release(ctx context.Context, m catalog.Model) error {
 	const patience = 90 * time.Second // A donor that has just started holds its imports back for up to a minute.
-	noSource := fmt.Errorf("%s@%.12s stays staged, because no tracker sees a source for all of it. Check that `kestrel donate` is running and admitted here. "+
-		"A machine that has had a private chat uploads nothing that it imports, so publish from another data folder", m.Name, m.Manifest)
+	noSource := fmt.Errorf("%s@%.12s stays staged, because no tracker sees a source for all of it. Check that `kestrel donate` is running here, and is admitted to the swarm", m.Name, m.Manifest)
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for pause := 50 * time.Millisecond; !s.swarm.IsReleased(m.ID()); pause = min(2*pause, 2*time.Second) {

@@ -12,4 +12,4 @@
 
 **Cost.** As there.
 
-**Test.** Only the outside script shows the refusal: `private-publisher-breaks-its-model`.
+**Test.** `TestAPublisherWhoseMachineUploadsNothingReplacesNothing`, and the script `private-publisher-breaks-its-model`.

@@ -8,8 +8,8 @@
 
 **Cause.** An import was taken to mean that the machine serves the file.
 
-**Fix.** Her program asks for the release only once a tracker knows a source for every slice. Otherwise the version stays staged.
+**Fix.** A private data folder is refused at once. And her program asks for the release only once a tracker knows a source for every slice. Otherwise the version stays staged.
 
-**Cost.** The refusal takes 90 s.
+**Cost.** Any other lack of a source takes 90 s to be reported.
 
-**Test.** Only the outside script shows the refusal: `private-publisher-replaces-a-model-with-nothing`.
+**Test.** `TestAPublisherWhoseMachineUploadsNothingReplacesNothing`, and the script `private-publisher-replaces-a-model-with-nothing`.

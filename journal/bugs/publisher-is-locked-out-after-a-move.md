@@ -12,4 +12,4 @@
 
 **Cost.** A request may wait 40 s.
 
-**Test.** Only the outside script shows it: `publisher-is-locked-out-after-a-move`.
+**Test.** `TestAPublisherAsksTheTrackersThatHerMachineKnows`, and the script `publisher-is-locked-out-after-a-move`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** Only the outside script shows it: `suspended-release-undoes-a-withdrawal`.
+**Test.** `TestAWaitingReleaseNoticesAWithdrawalThatItSleptThrough`, and the script `suspended-release-undoes-a-withdrawal`.

@@ -12,4 +12,4 @@
 
 **Cost.** Any member can make a successor use `--force`.
 
-**Test.** Only the outside script shows it: `takeover-passes-over-slow-donors`.
+**Test.** `TestAStandInWhoseCatalogueDoesNotArriveIsNotPassedOver`, and the script `takeover-passes-over-slow-donors`.
