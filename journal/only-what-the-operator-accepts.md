@@ -32,7 +32,7 @@ One that has only followed gets its earlier catalogue back at its next command, 
 
 ## The rules beside it
 
-- **Taking away never creates, and does not pass for success if the power may remain.** Asking for a flag at each new name while nameless invites exist was rejected, since donors from `enrol --present` are nameless for good, and so is everybody on a successor's machine. The doubt is raised when a power is taken away instead.
+- **Taking away never creates, and does not pass for success if the power may remain.** Asking for a flag at each new name while nameless invites exist was rejected, since donors from `enrol --present` are nameless for good, and so is everybody on a successor's machine. [Lost names are recognised by tags](bugs/unenrolled-donor-goes-on-counting-after-a-restore.md) instead.
 - **A publisher is trusted with her own names only.** Bounds for each publisher do not add up, so the shared lists are bounded for all publishers together.
 - **Nothing is signed that members cannot read.** Every envelope is verified before it is saved. Leaving protocol 14 behind needs consent only if such a member is online, or nobody can say: a flag in every large swarm would have broken scripts where no such member ever was. One that is away is told to upgrade when it returns.
 

@@ -67,7 +67,7 @@ kestrel invite --list.`,
 				if err := unenrol(cmd.Context(), env, folder, args[0]); err != nil {
 					return err
 				}
-				return errors.Join(reportEnrolment(cmd.Context(), env, folder), publish.CheckNoNamesake(folder, args[0], catalog.Catalog.IsEnrolled))
+				return errors.Join(reportEnrolment(cmd.Context(), env, folder), publish.CheckNoNamesake(folder, args[0], true, catalog.Catalog.IsEnrolled))
 			}
 			invite, err := folder.Enrol(args[0])
 			if err != nil {

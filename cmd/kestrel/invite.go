@@ -68,6 +68,23 @@ made. There, --revoke asks you to revoke the public invite first.`,
 	return cmd
 }
 
+// mayAskDonors reports whether donors may be asked for their consent to be named in an invite, and tells the user if not.
+func mayAskDonors(env *environment) bool {
+	reason := env.whyStopped()
+	if reason != "" {
+		env.note("This invite names no other donors, because %s.", reason)
+	}
+	return reason == ""
+}
+
+// reportWithMembers prints an invite of the operator's, with the donors that agree to be named in it.
+func reportWithMembers(ctx context.Context, env *environment, folder *publish.Folder, invite catalog.Invite) error {
+	if mayAskDonors(env) {
+		invite.Members = env.dir.Members(ctx, folder)
+	}
+	return reportInvite(env, invite)
+}
+
 func printPublicInvite(ctx context.Context, env *environment) error {
 	folder, swarm, err := env.dir.OpenOperatorWithSwarm(ctx)
 	if err != nil {
@@ -80,8 +97,7 @@ func printPublicInvite(ctx context.Context, env *environment) error {
 	} else if err != nil {
 		return err
 	}
-	invite.Members = env.dir.Members(ctx, folder)
-	return reportInvite(env, invite)
+	return reportWithMembers(ctx, env, folder, invite)
 }
 
 // passOnInvite prints the public invite in a folder that has only joined the swarm.
@@ -92,7 +108,7 @@ func passOnInvite(ctx context.Context, env *environment) error {
 	} else if err != nil {
 		return err
 	}
-	invite, namesOwn, err := env.dir.Reinvite(ctx, joined)
+	invite, namesOwn, err := env.dir.Reinvite(ctx, joined, mayAskDonors(env))
 	if err != nil {
 		return err
 	}
@@ -112,8 +128,7 @@ func makeInvite(ctx context.Context, env *environment, name string) error {
 		return err
 	}
 	announceCatalog(ctx, env, folder)
-	invite.Members = env.dir.Members(ctx, folder)
-	return reportInvite(env, invite)
+	return reportWithMembers(ctx, env, folder, invite)
 }
 
 // allowPublisher sets the names under which an invite may publish, and prints the invite if the folder has its ticket.
@@ -130,7 +145,7 @@ func allowPublisher(ctx context.Context, env *environment, name string, patterns
 	announceCatalog(ctx, env, folder)
 	if len(patterns) == 0 {
 		mayPublish := func(c catalog.Catalog, key catalog.Key) bool { return c.Lists(key) && c.Publishers[key] != "" }
-		if err := publish.CheckNoNamesake(folder, name, mayPublish); err != nil {
+		if err := publish.CheckNoNamesake(folder, name, true, mayPublish); err != nil {
 			return err
 		}
 	}
@@ -140,8 +155,7 @@ func allowPublisher(ctx context.Context, env *environment, name string, patterns
 	if !was.Lists(invite.Ticket.Key()) {
 		noteNamelessInvites(env, folder)
 	}
-	invite.Members = env.dir.Members(ctx, folder)
-	return reportInvite(env, invite)
+	return reportWithMembers(ctx, env, folder, invite)
 }
 
 func revokeInvite(ctx context.Context, env *environment, name string, leaveOpen bool) error {
@@ -161,7 +175,7 @@ func revokeInvite(ctx context.Context, env *environment, name string, leaveOpen 
 		return err
 	}
 	announceCatalog(ctx, env, folder)
-	if err := publish.CheckNoNamesake(folder, name, catalog.Catalog.Lists); err != nil {
+	if err := publish.CheckNoNamesake(folder, name, false, catalog.Catalog.Lists); err != nil {
 		return err
 	}
 	noteNamelessInvites(env, folder)

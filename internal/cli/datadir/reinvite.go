@@ -19,8 +19,8 @@ import (
 const consentTimeout = 2 * time.Second
 
 // Reinvite returns the public invite of a swarm that this folder has joined with it, with the newest addresses that are known here.
-// If this folder's donor can be dialled, it is the first of the members, and namesOwn is true.
-func (d Dir) Reinvite(ctx context.Context, joined catalog.Invite) (_ catalog.Invite, namesOwn bool, err error) {
+// If this folder's donor can be dialled, it is the first of the members, and namesOwn is true. Other donors are named only with mayAsk.
+func (d Dir) Reinvite(ctx context.Context, joined catalog.Invite, mayAsk bool) (_ catalog.Invite, namesOwn bool, err error) {
 	signed := d.savedCatalog(joined.Root)
 	switch {
 	case signed.Version == 0:
@@ -39,6 +39,9 @@ func (d Dir) Reinvite(ctx context.Context, joined catalog.Invite) (_ catalog.Inv
 	own, namesOwn := node.DonorAddress(d.Node(wire.Donor), joined.Root)
 	if namesOwn {
 		invite.Members = []wire.Peer{own}
+	}
+	if !mayAsk {
+		return invite, namesOwn, nil
 	}
 	known := slices.Concat(joined.Members, node.RememberedPeers(d.Node(wire.Donor), joined.Root), node.RememberedPeers(d.Node(wire.Chatter), joined.Root))
 	known = slices.DeleteFunc(known, func(p wire.Peer) bool { return p.ID == own.ID })

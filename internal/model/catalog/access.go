@@ -48,6 +48,9 @@ type Access struct {
 	Enrolled []Key `json:"enrolled,omitempty"`
 	// Publishers gives the patterns, with spaces between them, of the names under which each invite's holder may publish.
 	Publishers map[Key]string `json:"publishers,omitempty"`
+	// NameTags has a keyed hash of each named invite's name, by its key as that is printed. Only the operator's folder and its backups
+	// can tell which name a tag stands for.
+	NameTags map[string]string `json:"name_tags,omitempty"`
 	// TrustsEveryone means that the operator trusts all who can join not to lie about their copies.
 	// It matters only while no invite is enrolled.
 	TrustsEveryone bool `json:"trusts_everyone,omitempty"`

@@ -322,7 +322,7 @@ func (d *draft) admitWith(name string, newTicket func() catalog.Signer) (catalog
 		d.after = append(d.after, func() error { return f.tickets.finishRenewals(d.Catalog) })
 	case errors.Is(err, fs.ErrNotExist):
 		ticket = newTicket()
-		d.newNames = append(d.newNames, name)
+		d.newNames[name] = ticket.Key()
 		d.before = append(d.before, func() error { return f.tickets.save(name, ticket) })
 	case err != nil:
 		return ticket, err
@@ -346,6 +346,9 @@ func (d *draft) findInvite(text string) (catalog.Key, error) {
 	if !catalog.IsInvite(text) {
 		ticket, err := d.folder.tickets.load(text)
 		if err != nil {
+			if lost := d.folder.tickets.tagKey().named(d.Catalog, text); len(lost) > 0 {
+				return lost[0], nil
+			}
 			return catalog.Key{}, fmt.Errorf("there is no invite named %.80q (`kestrel invite --list` has them all): %w", text, err)
 		}
 		if d.mayNameAnother(ticket.Key()) {

@@ -53,8 +53,8 @@ type draft struct {
 	refusal error
 	// maxParts is the most files that a model has which the draft adds.
 	maxParts int
-	// newNames are those of the invites that the draft makes.
-	newNames []string
+	// newNames has the name of each invite that the draft makes.
+	newNames map[string]catalog.Key
 	// newSigner is the key that the draft's charter appoints, if that is not the parent's.
 	newSigner catalog.Signer
 	// before holds the writes that the catalogue depends on. They are made once it has been signed,
@@ -133,6 +133,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 			return err
 		}
 		f.notes.finishSaving()
+		f.tickets.makeTagKey()
 		envelope, parent, err := f.read()
 		if err != nil {
 			return err
@@ -145,7 +146,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		}
 		own := f.notes.own()
 		d := &draft{
-			folder: f, parent: parent, parentEnvelope: envelope,
+			folder: f, parent: parent, parentEnvelope: envelope, newNames: make(map[string]catalog.Key),
 			restored: f.notes.restoredWith(parent), precautions: own.Precautions, unconfirmed: own.Unconfirmed, released: own.Released,
 			milestones: f.notes.milestonesUpTo(parent),
 		}
@@ -165,6 +166,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		}
 		d.foldRevokedBatches()
 		d.forgetOldRevocations()
+		d.dropNameTags()
 		d.precautions.keepThoseIn(d.Catalog)
 		d.noteWithdrawals(d.parent)
 		retire(&d.Catalog, d.parent.Models...)

@@ -211,6 +211,7 @@ func (f *Folder) Vouch(donors ...wire.PeerID) error {
 			}
 			d.Revoked = without(d.Revoked, key)
 			d.Invites = union(d.Invites, key)
+			d.setNameTag(key, noName)
 			d.Enrolled = union(d.Enrolled, key)
 			d.precautions.Enrolled = union(d.precautions.Enrolled, key)
 		}

@@ -80,6 +80,7 @@ func create(dir string, trackers []wire.Peer, first catalog.Catalog, public cata
 				return err
 			}
 		}
+		f.tickets.makeTagKey()
 		if err := os.Rename(f.path(unfinishedFile), f.path(catalogFile)); err != nil {
 			return err
 		}

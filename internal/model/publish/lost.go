@@ -3,6 +3,7 @@ package publish
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +13,8 @@ import (
 )
 
 // An invite that was made after a backup, or before a takeover, has no ticket in the folder, and so no name. If its name is used again,
-// that stands for a second invite, and to take a power from that one takes none from the first.
+// that stands for a second invite, and to take a power from that one takes none from the first. Most such names are
+// recognised by their tags. This file is for the rest: those of a batch, of an earlier build, and of a successor's predecessor.
 
 // lostFile, among the tickets, holds a lostNames.
 const lostFile = "lost.json"
@@ -40,8 +42,9 @@ func (t ticketDir) saveLost(lost lostNames) error {
 
 // noteLost records the invites that the folder is about to take from the swarm, as its catalogue goes from was to now.
 func (t ticketDir) noteLost(was, now catalog.Catalog) error {
+	tags := t.tagKey()
 	taken := slices.DeleteFunc(without(now.Invites, now.PublicTickets()...), func(key catalog.Key) bool {
-		return was.Lists(key) && was.Batches[key] == now.Batches[key]
+		return tags.recognises(now, key) || (was.Lists(key) && was.Batches[key] == now.Batches[key])
 	})
 	if len(taken) == 0 {
 		return nil
@@ -51,11 +54,23 @@ func (t ticketDir) noteLost(was, now catalog.Catalog) error {
 	return t.saveLost(lost)
 }
 
-// prepareNewNames checks that the tickets of the draft's new invites will be secret, and records their names if they may be lost ones.
+// prepareNewNames tags the draft's new invites, and checks that their names are free and their tickets will be secret. It records the
+// names if they may be lost ones all the same.
 func (d *draft) prepareNewNames() error {
-	names := slices.DeleteFunc(slices.Clone(d.newNames), isRenewed) // Those are needed in order to revoke the public invite.
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(d.newNames)), isRenewed) // Those are needed in order to revoke the public invite.
 	if len(names) == 0 {
 		return nil
+	}
+	tags := d.folder.tickets.tagKey()
+	taken := tags.byTag(d.Catalog)
+	for _, name := range names {
+		if lost := taken[tags.tag(name)]; len(lost) > 0 {
+			return fmt.Errorf("the invite %q, whose key is %v, was made after this folder's backup. It still works, but cannot be printed; "+
+				"leave that name out, or run `kestrel invite --revoke %[1]s` and make it again", name, lost[0])
+		}
+		if key := d.newNames[name]; len(tags) > 0 && d.EntryOf(key) == key {
+			d.setNameTag(key, tags.tag(name))
+		}
 	}
 	if lost := d.folder.tickets.lost(); slices.ContainsFunc(lost.Keys, d.Lists) {
 		lost.NamesSince = append(lost.NamesSince, names...)
@@ -64,18 +79,20 @@ func (d *draft) prepareNewNames() error {
 	return CheckKeepsSecrets(d.folder.dir)
 }
 
-// CheckNoNamesake returns an error if a name may also have been that of a lost invite, which still has some power. Call it once that
-// power has been taken from the invite which has the name now.
-func CheckNoNamesake(f *Folder, name string, hasPower func(catalog.Catalog, catalog.Key) bool) error {
+// CheckNoNamesake returns an error if another invite that has a name still has some power. Call it once that power has been taken
+// from the invite which the name stands for. With orUnknown, it also counts the lost invites whose names cannot be recognised.
+func CheckNoNamesake(f *Folder, name string, orUnknown bool, hasPower func(catalog.Catalog, catalog.Key) bool) error {
 	c, err := f.Catalog()
-	lost := f.tickets.lost()
-	if err != nil || !slices.Contains(lost.NamesSince, name) {
+	if err != nil {
 		return err
 	}
-	// An invite of a lost batch may publish under its own key.
-	suspects := slices.DeleteFunc(union(lost.Keys, publishersOf(c)...), func(key catalog.Key) bool {
-		return !slices.Contains(lost.Keys, c.EntryOf(key)) || !hasPower(c, key)
-	})
+	suspects := f.tickets.tagKey().named(c, name)
+	if lost := f.tickets.lost(); orUnknown && slices.Contains(lost.NamesSince, name) {
+		// An invite of a lost batch may publish under its own key.
+		isKnown := func(key catalog.Key) bool { return !slices.Contains(lost.Keys, c.EntryOf(key)) }
+		suspects = append(suspects, slices.DeleteFunc(union(slices.Clone(lost.Keys), publishersOf(c)...), isKnown)...)
+	}
+	suspects = slices.DeleteFunc(suspects, func(key catalog.Key) bool { return !hasPower(c, key) })
 	if len(suspects) == 0 {
 		return nil
 	}

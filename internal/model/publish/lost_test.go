@@ -6,16 +6,32 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 )
 
-func TestTakingAPowerFromAReusedNameDoesNotPassForSuccess(t *testing.T) {
+func TestARestoredFolderRecognisesTheNamesThatItHasLost(t *testing.T) {
 	swarm := newPublicFolder(t)
-	must(swarm.Enrol("ann"))
 	f := backUp(t, swarm)
-	first := must(swarm.Enrol("bob")).Ticket.Key()
+	ann, bob := must(swarm.Enrol("ann")), must(swarm.Enrol("bob"))
+	must(f.Enrol("ann"))
 	must(hearing(f, swarm).CatchUp(Unchosen, false))
+	if _, err := f.Enrol("bob"); err == nil {
+		t.Error("a second invite was made for Bob")
+	}
+	must(f.Enrol("cy"))
+	check(t, f.Unenrol("ann"), f.Unenrol("bob"), f.Unenrol("cy"), CheckNoNamesake(f, "cy", true, catalog.Catalog.IsEnrolled))
+	wantStanding(t, f, bob, true, false)
+	if CheckNoNamesake(f, "ann", false, catalog.Catalog.IsEnrolled) == nil {
+		t.Error("nothing tells of the invite that the other side has made for Ann")
+	}
+	check(t, f.Unenrol(ann.Ticket.Key().String()), f.Revoke("bob"), second(f.Enrol("bob")))
+}
+
+func TestTakingAPowerFromANameThatASuccessorHasUsedAgainDoesNotPassForSuccess(t *testing.T) {
+	swarm := newPublicFolder(t)
+	first := must(swarm.Enrol("bob")).Ticket.Key()
+	f := must(takeOver(t, swarm, appointed(t, swarm)))
 	must(f.Enrol("bob"))
-	check(t, f.Unenrol("ann"), f.Unenrol("bob"), CheckNoNamesake(f, "ann", catalog.Catalog.IsEnrolled))
-	if CheckNoNamesake(f, "bob", catalog.Catalog.IsEnrolled) == nil {
+	check(t, f.Unenrol("bob"))
+	if CheckNoNamesake(f, "bob", true, catalog.Catalog.IsEnrolled) == nil {
 		t.Error("nothing tells of the first Bob")
 	}
-	check(t, f.Unenrol(first.String()), CheckNoNamesake(f, "bob", catalog.Catalog.IsEnrolled))
+	check(t, f.Unenrol(first.String()), CheckNoNamesake(f, "bob", true, catalog.Catalog.IsEnrolled))
 }

@@ -84,6 +84,7 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c.Revoked = mergeSets(base.Revoked, ours.Revoked, theirs.Revoked)
 	c.Invites = without(mergeSets(base.Invites, ours.Invites, theirs.Invites), c.Revoked...)
 	c.Enrolled = mergeSets(base.Enrolled, ours.Enrolled, theirs.Enrolled)
+	c.NameTags = mergeMaps(nil, ours.NameTags, theirs.NameTags)
 	c.Publishers = make(map[catalog.Key]string)
 	for _, side := range []catalog.Catalog{ours, theirs} {
 		for key := range side.Publishers {

@@ -181,9 +181,9 @@ func TestBadInputChangesNothing(t *testing.T) {
 			t.Errorf("got %v, want one line with %q", err, want)
 		}
 	}
-	// The thirteen entries are three folders, the catalogue, its spare copy, its parent and its provenance, its lock file, the two keys
+	// The fifteen entries are four folders, the catalogue, its spare copy, its parent and its provenance, its lock file, the three keys
 	// and the model's three files.
-	if after := contents(f.dir); !maps.Equal(after, before) || len(after) != 13 {
+	if after := contents(f.dir); !maps.Equal(after, before) || len(after) != 15 {
 		t.Errorf("the folder changed, and has %d entries", len(after))
 	}
 }

@@ -44,7 +44,8 @@ func AllowPublisher(f *Folder, name string, patterns []string) (catalog.Invite, 
 	err := f.restrict(func(d *draft) (err error) {
 		invite = d.Invite()
 		ticket, missing := d.findInvite(name)
-		if _, isKey := d.inviteWithKey(name); len(patterns) > 0 && !isKey && !catalog.IsInvite(name) {
+		isLost := missing == nil && f.tickets.countMissing([]string{name}) > 0
+		if _, isKey := d.inviteWithKey(name); len(patterns) > 0 && !isKey && !catalog.IsInvite(name) && !isLost {
 			invite.Ticket, err = d.admit(name)
 			ticket = invite.Ticket.Key()
 		} else if err = missing; d.Lists(ticket) {

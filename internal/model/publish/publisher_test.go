@@ -207,12 +207,12 @@ func TestADismissalMakesNoInviteAndOutlastsAJoin(t *testing.T) {
 	bob := must(AllowPublisher(swarm, "bob", []string{"b"})).Ticket.Key()
 	must(AllowPublisher(f, "alice", nil))
 	must(hearing(f, swarm).CatchUp(Unchosen, false))
-	if _, err := AllowPublisher(f, "bob", nil); err == nil || must(f.Catalog()).MayPublish(alice, "a") {
-		t.Errorf("dismissing a lost name gives %v, or Alice may publish", err)
+	if _, err := AllowPublisher(f, "bobb", nil); err == nil || must(f.Catalog()).MayPublish(alice, "a") {
+		t.Errorf("dismissing an unknown name gives %v, or Alice may publish", err)
 	}
-	must(AllowPublisher(f, bob.String(), nil))
+	must(AllowPublisher(f, "bob", nil))
 	if must(f.Catalog()).MayPublish(bob, "b") {
-		t.Error("Bob cannot be dismissed by his key")
+		t.Error("Bob cannot be dismissed by his lost name")
 	}
 }
 
