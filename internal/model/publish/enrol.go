@@ -48,7 +48,7 @@ func (f *Folder) EnrolAll(names []string) (invites []catalog.Invite, _ error) {
 		d.numberRevocations()
 		invites = nil
 		newTicket := catalog.NewSigner
-		if fresh := f.tickets.countMissing(names); d.isCrowded() || (fresh > 1 && len(d.ValidEnrolled())+fresh > maxSinglyEnrolled) {
+		if fresh := f.tickets.countMissing(names); isCrowded(d.Access) || (fresh > 1 && len(d.ValidEnrolled())+fresh > maxSinglyEnrolled) {
 			batch := sync.OnceValue(d.openBatch)
 			newTicket = func() catalog.Signer { return batch().Endorse() }
 		}
@@ -89,13 +89,13 @@ func (f *Folder) EnrolAll(names []string) (invites []catalog.Invite, _ error) {
 	return invites, err
 }
 
-func (d *draft) isCrowded() bool { return len(d.Invites)+len(d.Revoked) >= crowdedEntries }
+func isCrowded(a catalog.Access) bool { return len(a.Invites)+len(a.Revoked) >= crowdedEntries }
 
 // openBatch returns the key that is to endorse new enrolled invites. In a crowded catalogue that is the last one, unless it is lost,
 // may no longer be enrolled, or is older than some donor's revocation, which a new invite must lift.
 func (d *draft) openBatch() catalog.Signer {
 	batch := catalog.NewSigner()
-	if !d.isCrowded() {
+	if !isCrowded(d.Access) {
 		return batch
 	}
 	path := d.folder.tickets.batchPath()

@@ -12,7 +12,8 @@ import (
 
 // Retired returns the versions that c has retired, the latest first.
 func Retired(f *Folder, c catalog.Catalog) (retired []catalog.Model) {
-	entries := f.names.unlistedEntries()
+	unnamed := f.names.droppedEntries()
+	entries := slices.Concat(f.names.unlistedEntries(), unnamed)
 	for _, r := range slices.Backward(c.Retired) {
 		m := catalog.Model{Name: r.Name, Manifest: r.Manifest}
 		if i := slices.IndexFunc(entries, func(entry catalog.Model) bool { return entry.Manifest == r.Manifest }); i >= 0 {
@@ -22,11 +23,12 @@ func Retired(f *Folder, c catalog.Catalog) (retired []catalog.Model) {
 			retired = append(retired, m)
 		}
 	}
-	if len(c.Retired) < catalog.MaxRetired {
-		return retired
+	// A discard also covers the staged versions that others have superseded, and those for which the catalogue has had no room.
+	if len(c.Retired) >= catalog.MaxRetired {
+		slices.Reverse(entries)
+		unnamed = entries
 	}
-	// A discard also covers the versions for which the catalogue has had no room.
-	for _, m := range slices.Backward(entries) {
+	for _, m := range unnamed {
 		_, listed := c.Model(m.ID())
 		if _, named := c.RetiredVersion(m.Manifest); !listed && !named {
 			retired = append(retired, m)

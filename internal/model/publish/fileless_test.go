@@ -70,3 +70,16 @@ func TestAVersionThatTheCatalogueHasNoRoomToNameIsStillRetired(t *testing.T) {
 		t.Error("the advice before a discard would leave it out")
 	}
 }
+
+func TestASupersededStagedVersionAndAThiefsCountAsRetired(t *testing.T) {
+	f := newFolder(t)
+	superseded := stageTiny(t, f, "m", 1)
+	stageTiny(t, f, "m", 2)
+	thief := backUp(t, f)
+	his := publishTiny(t, thief, "n", 3)
+	check(t, hearing(f, thief).RotateStolenKey())
+	retired := Retired(f, must(f.Catalog()))
+	if !slices.Equal(manifestsOf(retired), []manifest.Hash{his, superseded}) || retired[0].Bytes == 0 {
+		t.Errorf("the retired versions are %v", retired)
+	}
+}

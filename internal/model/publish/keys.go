@@ -162,6 +162,8 @@ func (d *draft) noteDisowned(copies []verifiedCopy) {
 			_, listed := d.Model(m.ID())
 			if _, known := d.RetiredVersion(m.Manifest); !listed && !known && len(d.Retired) < catalog.MaxRetired {
 				d.Retired = append(d.Retired, catalog.RetiredVersion{Name: m.Name, Manifest: m.Manifest})
+				sizes := catalog.Model{Name: m.Name, Manifest: m.Manifest, Slices: m.Slices, Bytes: m.Bytes}
+				d.after = append(d.after, func() error { return d.folder.names.rememberDropped(sizes) })
 			}
 		}
 	}

@@ -68,7 +68,8 @@ func mergeTrackers(base, ours, theirs []wire.Peer) (merged []wire.Peer) {
 // have changed the same model's weights, or its description, theirs wins.
 func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c := theirs
-	c.DiscardIn = 0 // One side may have retired a model since the other's discard.
+	c.DiscardIn = 0                   // One side may have retired a model since the other's discard.
+	c.DiscardedUpTo = manifest.Hash{} // The joined list of retired versions has another order.
 	c.Charter = mergeCharters(base.Charter, ours.Charter, theirs.Charter)
 	c.OldestProtocol = max(ours.OldestProtocol, theirs.OldestProtocol)
 	if theirs.PublicTicket == base.PublicTicket {

@@ -28,6 +28,8 @@ type nameRecord struct {
 	ForRelease catalog.About `json:"for_release,omitzero"`
 	// Unlisted holds the entries that have been replaced or withdrawn, the latest first.
 	Unlisted []catalog.Model `json:"unlisted,omitempty"`
+	// Dropped holds the entries that donors may have copied, though this folder has never released them, the latest first.
+	Dropped []catalog.Model `json:"dropped,omitempty"`
 }
 
 // A nameFile is the path of the file that has a nameRecord for each name.
@@ -61,6 +63,14 @@ func (n nameFile) edit(name string, edit func(*nameRecord)) error {
 
 // rememberUnlisted records the entries of was whose manifests now no longer lists.
 func (n nameFile) rememberUnlisted(was, now catalog.Catalog) error {
+	for _, m := range was.Staged {
+		if _, listed := now.Model(m.ID()); listed {
+			continue
+		}
+		if err := n.rememberDropped(m); err != nil {
+			return err
+		}
+	}
 	for _, m := range was.Models {
 		if now.IsReleased(m.ID()) {
 			continue
@@ -74,6 +84,23 @@ func (n nameFile) rememberUnlisted(was, now catalog.Catalog) error {
 		}
 	}
 	return nil
+}
+
+// rememberDropped records an entry that was only staged, or was a thief's, and is listed no longer.
+func (n nameFile) rememberDropped(m catalog.Model) error {
+	return n.edit(m.Name, func(r *nameRecord) {
+		others := slices.DeleteFunc(slices.Clone(r.Dropped), func(other catalog.Model) bool { return other.Manifest == m.Manifest })
+		r.Dropped = append([]catalog.Model{m}, others[:min(len(others), maxUnlisted-1)]...)
+	})
+}
+
+// droppedEntries returns what rememberDropped has recorded.
+func (n nameFile) droppedEntries() (entries []catalog.Model) {
+	records := n.records()
+	for _, name := range slices.Sorted(maps.Keys(records)) {
+		entries = append(entries, records[name].Dropped...)
+	}
+	return entries
 }
 
 // entriesOf returns the entries that a name has or has had, the latest first.

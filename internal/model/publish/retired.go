@@ -17,6 +17,14 @@ func retire(c *catalog.Catalog, earlier ...catalog.Model) {
 			c.Retired = append(c.Retired, catalog.RetiredVersion{Name: m.Name, Manifest: m.Manifest, ByPublisher: m.Publisher != ""})
 		}
 	}
+	// The mark of the last discard moves back from a version that is listed again, or it would cover that one's next retirement.
+	discarded := slices.IndexFunc(c.Retired, func(r catalog.RetiredVersion) bool { return r.Manifest == c.DiscardedUpTo })
+	c.DiscardedUpTo = manifest.Hash{}
+	for _, r := range c.Retired[:discarded+1] {
+		if !c.IsReleased(r.Manifest.ModelID()) {
+			c.DiscardedUpTo = r.Manifest
+		}
+	}
 	c.Retired = slices.DeleteFunc(c.Retired, func(r catalog.RetiredVersion) bool { return c.IsReleased(r.Manifest.ModelID()) })
 	for i, r := range c.Retired {
 		if _, named := c.Named(r.Name); !named && r.WithdrawnIn == 0 {
