@@ -43,12 +43,16 @@ interrupted, keep FILE and run the same command again.`,
 			}
 			ctx := cmd.Context()
 			return withChatter(ctx, env, func(c control.Chatter) error {
+				model, err := withoutPreset(ctx, env, c, args[0])
+				if err != nil {
+					return err
+				}
 				stop := progress.NewLine(env.stderr).Work(ctx, "exporting", c.Progress)
 				export := c.Export
 				if move {
 					export = c.Move
 				}
-				exported, err := export(ctx, args[0], path)
+				exported, err := export(ctx, model, path)
 				stop()
 				if err != nil {
 					return err

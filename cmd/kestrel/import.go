@@ -41,8 +41,12 @@ the file also counts as one of the swarm's copies, until it changes.`,
 				if scan {
 					return scanner{env, c, take}.run(ctx, args)
 				}
+				model, err := withoutPreset(ctx, env, c, args[0])
+				if err != nil {
+					return err
+				}
 				stop := progress.NewLine(env.stderr).Work(ctx, "importing", c.Progress)
-				m, err := take(ctx, args[0], args[1])
+				m, err := take(ctx, model, args[1])
 				stop()
 				if err != nil {
 					return err

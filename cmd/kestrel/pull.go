@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/presets"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
@@ -42,11 +43,15 @@ then on. If an earlier version has been released, ask for the new one as MODEL@s
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx := cmd.Context()
 			return withChatter(ctx, env, func(c control.Chatter) error {
+				model, err := withoutPreset(ctx, env, c, args[0])
+				if err != nil {
+					return err
+				}
 				if background || cancel {
-					return pullWhenIdle(ctx, env, c, args[0], background)
+					return pullWhenIdle(ctx, env, c, model, background)
 				}
 				stop := progress.NewLine(env.stderr).Follow(ctx, c.Progress)
-				m, err := c.Pull(ctx, args[0], all)
+				m, err := c.Pull(ctx, model, all)
 				stop()
 				if err != nil {
 					return err
@@ -67,6 +72,16 @@ then on. If an earlier version has been released, ask for the new one as MODEL@s
 	env.node.declareChatter(cmd)
 	env.declareJSON(cmd)
 	return cmd
+}
+
+// withoutPreset returns the model that a name stands for, for a command that fetches or copies it. It guesses no tag.
+func withoutPreset(ctx context.Context, env *environment, c control.Chatter, asked string) (model string, _ error) {
+	set, err := presets.Load(env.dir.PresetsFile())
+	model, _ = set.Resolve(asked, func() []string {
+		models, _ := c.List(ctx) // Without a list of models, the command fails too, and says why.
+		return presets.RefsOf(models)
+	})
+	return model, err
 }
 
 func pullWhenIdle(ctx context.Context, env *environment, c control.Chatter, model string, whole bool) error {
