@@ -14,6 +14,8 @@ func (n *node) show(c command, what string) string {
 	switch what {
 	case "dialled":
 		return n.who(func(p *peer) bool { return p.dialled })
+	case "undialled":
+		return n.who(func(p *peer) bool { return !p.dialled && p.link == nil })
 	case "dropped":
 		return n.who(func(p *peer) bool { return p.dropped })
 	case "connected":

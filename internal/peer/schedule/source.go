@@ -290,6 +290,7 @@ func (d *downloader) inBackoff(n *neighbour, w *want) bool {
 // refused handles a source's answer that some chunks will not come. A busy origin is only slowed down, and any other source is penalized.
 func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
 	if n.isOrigin() && r.Busy {
+		n.busyAt = d.now
 		d.measureSilence(n, w)
 	}
 	if d.removeAsks(n, w, r.Chunks).Empty() {
