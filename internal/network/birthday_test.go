@@ -77,6 +77,14 @@ func TestOnlyWeightsAreWorthABirthdayPunch(t *testing.T) {
 	}
 }
 
+func TestAPunchOfTheWrongKindDoesNotBlockABirthdayPunch(t *testing.T) {
+	h := symmetricHost(t)
+	cone := wire.Peer{ID: wire.PeerID{1}, Reach: wire.ReachCone}
+	if h.connector.notePunchFailed(cone); !h.ReachesForWeights(cone) {
+		t.Error("no birthday punch would be tried")
+	}
+}
+
 func TestNoBirthdayPunchIsCountedOnWithoutATracker(t *testing.T) {
 	h := symmetricHost(t)
 	h.links[trackerOfSymmetricHost].session.heard = time.Now().Add(-wire.Silence)

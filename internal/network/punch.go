@@ -65,7 +65,7 @@ func (cn *connector) punch(ctx context.Context, to wire.Peer) (*transport.Stream
 	if err != nil && ctx.Err() == nil {
 		// The peer has just answered through the tracker, so it is alive, and the hole punch must have failed because
 		// of the NATs.
-		cn.calls.rememberFailure(to.ID)
+		cn.notePunchFailed(to)
 		err = fmt.Errorf("%w: hole punching failed: %w", ErrNoPath, err)
 	}
 	return p, err
@@ -115,4 +115,12 @@ func (cn *connector) ownIPv6Toward(to netip.Addr) netip.AddrPort {
 		return netip.AddrPort{}
 	}
 	return netip.AddrPortFrom(own, h.Port())
+}
+
+// notePunchFailed keeps a punch from being tried again for a while. One that was made before this node knew its kind of NAT may not
+// have been the right one, and says nothing of the birthday punch that is.
+func (cn *connector) notePunchFailed(to wire.Peer) {
+	if cn.fullRouteTo(to).punch {
+		cn.calls.rememberFailure(to.ID)
+	}
 }
