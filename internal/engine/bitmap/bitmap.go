@@ -52,11 +52,37 @@ func Decode(file []byte) (*image.NRGBA, error) {
 		picture = upright(picture, exifInJPEG(file))
 	case "png":
 		picture = upright(picture, exifInPNG(file))
+	case "bmp":
+		ignoreUnusedAlpha(picture)
+	case "gif":
+		picture = onCanvas(picture, file)
 	case "webp":
 		picture = fromVideoRange(picture)
 	}
 	size := picture.Bounds().Size()
 	return imaging.Overlay(imaging.New(size.X, size.Y, color.White), picture, image.Point{}, 1), nil
+}
+
+// ignoreUnusedAlpha makes a BMP opaque if it has an alpha of zero everywhere. Many programs leave that byte unused.
+func ignoreUnusedAlpha(picture image.Image) {
+	p, hasAlpha := picture.(*image.NRGBA)
+	if !hasAlpha {
+		return
+	}
+	for alpha := 3; alpha < len(p.Pix); alpha += 4 {
+		if p.Pix[alpha] != 0 {
+			return
+		}
+	}
+	for alpha := 3; alpha < len(p.Pix); alpha += 4 {
+		p.Pix[alpha] = 255
+	}
+}
+
+// onCanvas puts the first frame of a GIF, which may be smaller than the picture, in its place.
+func onCanvas(frame image.Image, file []byte) image.Image {
+	canvas, _, _ := image.DecodeConfig(bytes.NewReader(file)) // Check has read that.
+	return imaging.Paste(imaging.New(canvas.Width, canvas.Height, color.Transparent), frame, frame.Bounds().Min)
 }
 
 // RGB shrinks a picture until neither side is longer than maxSide. It returns three bytes for each pixel, row by row.

@@ -96,3 +96,24 @@ func TestALossyWebPKeepsItsWhiteAndItsBlack(t *testing.T) {
 		}
 	}
 }
+
+func TestABMPWithAnUnusedAlphaIsOpaque(t *testing.T) {
+	const fileHeadBytes, headBytes = 14, 124
+	file := make([]byte, fileHeadBytes+headBytes)
+	copy(file, "BM")
+	for at, value := range map[int]uint32{10: fileHeadBytes + headBytes, 14: headBytes, 18: 1, 22: 1, 26: 1 | 32<<16} {
+		binary.LittleEndian.PutUint32(file[at:], value)
+	}
+	if seen, err := Decode(append(file, 0, 0, 255, 0)); err != nil || seen.NRGBAAt(0, 0) != (color.NRGBA{R: 255, A: 255}) {
+		t.Errorf("a red pixel is seen as %v, %v", seen, err)
+	}
+}
+
+func TestAGIFsFirstFrameKeepsItsPlace(t *testing.T) {
+	frame := image.NewPaletted(image.Rect(2, 2, 4, 4), color.Palette{color.Black})
+	var file bytes.Buffer
+	_ = gif.EncodeAll(&file, &gif.GIF{Image: []*image.Paletted{frame}, Delay: []int{0}, Config: image.Config{Width: 8, Height: 6}})
+	if seen, err := Decode(file.Bytes()); err != nil || seen.Rect.Size() != image.Pt(8, 6) || seen.NRGBAAt(0, 0).R != 255 || seen.NRGBAAt(3, 3).R != 0 {
+		t.Errorf("got %v, %v", seen, err)
+	}
+}
