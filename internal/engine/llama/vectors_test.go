@@ -152,6 +152,22 @@ func TestKoreanWordsKeepTheirVowels(t *testing.T) {
 	}
 }
 
+// The counts are those of the model's own tokenizer, with the two tokens around a text.
+func TestHindiWordsKeepTheirVowelSigns(t *testing.T) {
+	t.Parallel()
+	e := closing(t, llama.NewFile(onCPU(t), llamatest.Trained(t, "embedder.gguf")))
+	for text, want := range map[string]int{
+		"कम": 4, "काम": 5, "Birds: मोर, भारत का पक्षी।": 19,
+		"আমি বাংলায় গান গাই।": 18, "தமிழ் ஒரு மொழி": 5, "क्\u200dषा कि-की 中का文": 14,
+		"ภาษาไทย น้ำ": 4, "바다가 넓다 Élan": 11, "Aा1€का": 8, strings.Repeat("का", 60): 3,
+	} {
+		got := must(e.Chat(t.Context(), engine.Request{Texts: &engine.Texts{Inputs: []string{text}}}, func(engine.Piece) error { return nil }))
+		if got.PromptTokens != want {
+			t.Errorf("%s has %d tokens, want %d", text, got.PromptTokens, want)
+		}
+	}
+}
+
 // The reranker's chat template leaves out the user's message, as a real one's does.
 func TestARankedTextCannotSpellAControlToken(t *testing.T) {
 	t.Parallel()

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"unsafe"
 
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
@@ -167,23 +165,9 @@ type splitter func(text string, interrupted func() error) ([]token, error)
 func (m *model) beginningOf(text string, split splitter, interrupted func() error) ([]token, error) {
 	for bytes := countedPartBytes; ; bytes *= 2 {
 		part := text[:runeStart(text, bytes)]
-		isAll := len(part) == len(text)
-		if m.stripsAccents() {
-			// llama.cpp keeps only the first character of each one that it decomposes, which leaves Korean with no vowels.
-			part = norm.NFD.String(part)
-		}
-		tokens, err := split(part, interrupted)
-		if err != nil || isAll || len(tokens) > m.contextTokens+spareTokens {
+		tokens, err := m.splitUnaccented(part, split, interrupted)
+		if err != nil || len(part) == len(text) || len(tokens) > m.contextTokens+spareTokens {
 			return tokens, err
 		}
 	}
-}
-
-// stripsAccents reports whether the model's tokenizer decomposes each character, to leave out its accents.
-func (m *model) stripsAccents() bool {
-	strips, isStated := m.metadata.Value("tokenizer.ggml.normalizer.strip_accents").(bool)
-	if !isStated {
-		strips = m.metadata.Value("tokenizer.ggml.normalizer.lowercase") != false
-	}
-	return strips && m.vocabKind(m.words.handle) == vocabWordPiece
 }
