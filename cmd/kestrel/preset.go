@@ -118,9 +118,9 @@ func listPresets(env *environment) error {
 func (env *environment) llamaWithPresets(log *slog.Logger) llama.Config {
 	cfg := env.node.engine.llamaConfig(log)
 	if env.given["context"] == "" {
-		cfg.ContextFor = func(model string) int {
+		cfg.ContextFor = func(model string, isModel func(string) bool) int {
 			set, _ := presets.Load(env.dir.PresetsFile()) // Each chat reports a file that cannot be read.
-			return set.ContextOf(model)
+			return set.ContextOf(model, isModel)
 		}
 	}
 	return cfg

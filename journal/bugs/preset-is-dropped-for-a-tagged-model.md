@@ -8,7 +8,7 @@
 
 **Cause.** `run` completed the tag and began again with the tagged name, which has no preset.
 
-**Fix.** The preset is resolved first, and stays when the tag is completed. Its context counts for every tag. `show` and `stop` take names the same way. See [what a name means](../what-a-name-means.md).
+**Fix.** The preset is resolved first, and stays when the tag is completed. Its context counts for every tag of that name. `show` and `stop` take names the same way. See [what a name means](../what-a-name-means.md).
 
 **Cost.** None.
 

@@ -2,11 +2,9 @@
 package localfiles
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -50,7 +48,7 @@ func Open(paths []string, cfg llama.Config) (*Models, error) {
 			s.Close()
 			return nil, err
 		}
-		isTaken := slices.ContainsFunc(s.all, func(other *model) bool { return other.Name == m.Name })
+		isTaken := s.has(m.Name)
 		s.all = append(s.all, m)
 		if isTaken {
 			s.Close()
@@ -82,31 +80,9 @@ func open(path string, cfg llama.Config) (*model, error) {
 		}
 	}
 	m.LocalBytes = m.Bytes
-	if m.Manifest, err = identify(opened.All()); err != nil {
-		opened.Close()
-		return nil, err
-	}
+	m.Manifest = opened.Identity
 	m.Version = inventory.VersionOf(m.Manifest)
 	return m, nil
-}
-
-// identify returns the hash that stands for the version of some files. Hashing all of the weights would take minutes, so it covers
-// each file's size, time and header, and the start of each tensor. Some package managers give all files one time.
-func identify(files gguf.Model) (manifest.Hash, error) {
-	const sampleBytes = 4 << 10
-	var stamps bytes.Buffer
-	for i, info := range files.AsOpened() {
-		f := files[i]
-		fmt.Fprintln(&stamps, info.Size(), info.ModTime().UnixNano())
-		samples := []io.Reader{io.NewSectionReader(f, 0, min(f.DataOffset, f.Size))}
-		for _, t := range f.Tensors {
-			samples = append(samples, io.NewSectionReader(f, t.Offset, min(t.Bytes(), sampleBytes)))
-		}
-		if _, err := stamps.ReadFrom(io.MultiReader(samples...)); err != nil {
-			return manifest.Hash{}, err
-		}
-	}
-	return manifest.Sum(stamps.Bytes()), nil
 }
 
 // List implements api.Backend.
@@ -115,9 +91,13 @@ func (s *Models) List(context.Context) (list []inventory.Model, _ error) {
 	defer s.mu.Unlock()
 	for _, m := range s.all {
 		m.Loaded = m.engine != nil
-		list = append(list, volunteer.AsRunHere(m.Model, m.cfg))
+		list = append(list, volunteer.AsRunHere(m.Model, m.cfg, s.has))
 	}
 	return list, nil
+}
+
+func (s *Models) has(name string) bool {
+	return slices.ContainsFunc(s.all, func(m *model) bool { return m.Name == name })
 }
 
 // Known implements presets.Source.
@@ -225,7 +205,7 @@ func (s *Models) load(m *model) (_ engine.Tokenizer, err error) {
 			}
 		}
 		cfg := m.cfg
-		cfg.Settings = cfg.SettingsFor(m.Name)
+		cfg.Settings = cfg.SettingsFor(m.Name, s.has)
 		if m.engine, err = reference.Open(m.files.Model[0].Name(), cfg); err != nil {
 			return nil, err
 		}

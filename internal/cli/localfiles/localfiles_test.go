@@ -3,6 +3,7 @@ package localfiles_test
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -114,5 +115,25 @@ func TestFilesOfOneSizeAndTimeHaveDifferentVersions(t *testing.T) {
 	}
 	if versions[0] == versions[1] || versions[0] != versions[2] {
 		t.Errorf("a model, another and the first again have the versions %v", versions)
+	}
+}
+
+func TestOnlyAChangeOfItsContentsEndsAServedFile(t *testing.T) {
+	path := generate(t, 1)
+	models, _ := open(t, path, llama.Config{})
+	before, err := os.Stat(path)
+	check(t, err)
+	time.Sleep(20 * time.Millisecond) // A file's time of change may be as coarse as the system's tick.
+	check(t, os.Link(path, path+".backup"))
+	check(t, os.Chmod(path, 0o600))
+	if _, err := chat(t, models, nil); err != nil {
+		t.Errorf("after a link and a chmod: %v", err)
+	}
+	other, err := os.ReadFile(generate(t, 2))
+	check(t, err)
+	check(t, os.WriteFile(path, other, 0o600))
+	check(t, os.Chtimes(path, time.Time{}, before.ModTime()))
+	if reply, err := chat(t, models, nil); err == nil && runtime.GOOS != "windows" {
+		t.Errorf("after a write that kept the file's time, the version answers %q", reply)
 	}
 }

@@ -132,10 +132,11 @@ func RefsOf(models []inventory.Model) (refs []string) {
 	return refs
 }
 
-// ContextOf returns the largest context that a model's presets name, or zero if none does. A preset that names no tag counts for each.
-func (s Set) ContextOf(model string) (tokens int) {
+// ContextOf returns the largest context that a model's presets name, or zero if none does. A preset that names no tag counts for
+// each, unless isModel says that a model has that very name.
+func (s Set) ContextOf(model string, isModel func(name string) bool) (tokens int) {
 	for _, preset := range s {
-		if base, _ := split(preset.Model); base == model || strings.HasPrefix(model, base+":") {
+		if base, _ := split(preset.Model); base == model || (strings.HasPrefix(model, base+":") && !isModel(base)) {
 			tokens = max(tokens, preset.ContextTokens)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/estimate"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -31,7 +32,7 @@ func (s Set) CompleteTag(model string, preset Preset, models []inventory.Model) 
 func BestFits(models []inventory.Model) []string {
 	var listed []catalog.Model
 	for _, m := range models {
-		if m.Retired == "" {
+		if m.Retired == "" && m.Facts.Purpose != gguf.Projecting {
 			listed = append(listed, m.Model)
 		}
 	}
@@ -46,7 +47,8 @@ func chooseTag(models []inventory.Model, name string, bestFits []string) (string
 		if m.Name == name {
 			return name, nil
 		}
-		if strings.HasPrefix(m.Name, name+":") && m.Retired != inventory.Disowned && !m.Unreleased() {
+		canRun := m.Retired != inventory.Disowned && !m.Unreleased() && m.Facts.Purpose != gguf.Projecting
+		if canRun && strings.HasPrefix(m.Name, name+":") {
 			tagged = append(tagged, m)
 		}
 	}

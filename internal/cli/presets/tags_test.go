@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
@@ -42,8 +43,21 @@ func TestANameWithoutItsTagTakesWhatWorksOffline(t *testing.T) {
 	} {
 		set := Set{"m": {Model: "m", System: "Be brief.", ContextTokens: 512}}
 		model, preset := set.Resolve("m", nil)
-		if got, preset, err := set.CompleteTag(model, preset, models); got != want || preset.System == "" || set.ContextOf(got) != 512 {
+		if got, preset, err := set.CompleteTag(model, preset, models); got != want || preset.System == "" || set.ContextOf(got, func(string) bool { return false }) != 512 {
 			t.Errorf("got %s with %+v, %v; want %s with the preset and its context", got, preset, err, want)
 		}
+	}
+}
+
+func TestAProjectorIsNoTagOfItsModel(t *testing.T) {
+	models := []inventory.Model{{Model: catalog.Model{Name: "v:Q8_0-mmproj", Facts: gguf.Facts{Purpose: gguf.Projecting}}}, {Model: catalog.Model{Name: "v:Q8_0"}}}
+	if got, _, err := (Set{}).CompleteTag("v", Preset{}, models); got != "v:Q8_0" || err != nil {
+		t.Errorf("got %s, %v", got, err)
+	}
+}
+
+func TestAPresetGivesNoContextToAnotherModelThatHasATag(t *testing.T) {
+	if got := (Set{"quick": {Model: "m", ContextTokens: 256}}).ContextOf("m:big", func(name string) bool { return name == "m" }); got != 0 {
+		t.Errorf("m:big gets the context %d of m's preset", got)
 	}
 }

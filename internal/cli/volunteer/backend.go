@@ -37,13 +37,13 @@ type backend struct {
 
 // AsRunHere returns a model with the context and the sight that it has on this machine, or would have if it were loaded. Its
 // context is zero if that is unknown.
-func AsRunHere(m inventory.Model, cfg llama.Config) inventory.Model {
+func AsRunHere(m inventory.Model, cfg llama.Config, isModel func(name string) bool) inventory.Model {
 	m.Facts.Sees = m.Facts.Sees && cfg.CanShowPictures()
 	m.ContextTokens = m.Running.ContextTokens
 	if m.Engine != manifest.EngineLlama || m.ContextTokens > 0 {
 		return m
 	}
-	settings := cfg.SettingsFor(m.Name)
+	settings := cfg.SettingsFor(m.Name, isModel)
 	m.ContextTokens = settings.ContextTokens
 	if memoryBytes := chatter.MemoryBytes(); memoryBytes > 0 {
 		m.ContextTokens = child.ExpectedContext(m.Facts, m.DenseBytes, m.Bytes, memoryBytes, settings)
@@ -76,8 +76,11 @@ func (b backend) List(ctx context.Context) ([]inventory.Model, error) {
 	models, err := b.list(ctx)
 	models = slices.DeleteFunc(models, inventory.Model.Unreleased)
 	cfg := b.llamaConfig()
+	isListed := func(name string) bool {
+		return slices.ContainsFunc(models, func(m inventory.Model) bool { return m.Name == name && m.Retired == "" })
+	}
 	for i, m := range models {
-		models[i] = AsRunHere(m, cfg)
+		models[i] = AsRunHere(m, cfg, isListed)
 	}
 	return models, err
 }

@@ -44,8 +44,8 @@ type Config struct {
 	SavedContextBytes int64
 	// KeepAlive is how long a chatter keeps an engine that no chat uses. If it is negative or not given, there is no limit.
 	KeepAlive engine.Optional[time.Duration]
-	// ContextFor, if it is set, is given a model's name. Unless it returns zero, that takes the place of Settings.ContextTokens.
-	ContextFor func(model string) int
+	// ContextFor, if it is set, is given the arguments of SettingsFor. Unless it returns zero, that takes the place of Settings.ContextTokens.
+	ContextFor func(model string, isModel func(name string) bool) int
 	// ProjectorFile, unless it is empty, is the path of the projector for a model that package reference runs.
 	ProjectorFile string
 	// GPUChecksFile is where the verdicts of CheckGuard are kept. If it is empty, each engine checks the GPU before it uses that.
@@ -61,10 +61,10 @@ type Config struct {
 	trustsGPU bool
 }
 
-// SettingsFor returns the settings with which a model is loaded.
-func (c Config) SettingsFor(model string) Settings {
+// SettingsFor returns the settings with which a model is to be loaded. The function isModel says which other names are those of models.
+func (c Config) SettingsFor(model string, isModel func(name string) bool) Settings {
 	if c.ContextFor != nil {
-		c.ContextTokens = cmp.Or(c.ContextFor(model), c.ContextTokens)
+		c.ContextTokens = cmp.Or(c.ContextFor(model, isModel), c.ContextTokens)
 	}
 	return c.Settings
 }
@@ -107,7 +107,6 @@ type Engine struct {
 // New returns an engine that asks weights for each expert of m when the model's
 // router first picks it.
 func New(cfg Config, m *manifest.Manifest, weights engine.Cache) *Engine {
-	cfg.Settings = cfg.SettingsFor(m.Name())
 	e := newEngine(cfg, ipc.Load{Manifest: m.Raw()}, feeder{weights: weights, layout: m.Layout})
 	e.architecture = m.Traits().Architecture
 	e.feeder.keeper = newKeeper(weights, m.Layout, e.cfg.Log)

@@ -26,7 +26,9 @@ func (c *Chatter) savesContexts() bool { return c.cfg.Llama.SavedContextBytes > 
 
 // newLlama returns the engine for a real model. It saves conversations only if the owner wants that.
 func (c *Chatter) newLlama(m *manifest.Manifest, p *pager.Pager) *llama.Engine {
-	e := llama.New(c.cfg.Llama, m, p)
+	cfg := c.cfg.Llama
+	cfg.Settings = cfg.SettingsFor(m.Name(), c.resolver.isListed)
+	e := llama.New(cfg, m, p)
 	e.ShareGPU(c.models.unloadFromGPU)
 	if s := c.sightOf(m, p); s.ref != "" {
 		e.UseProjector(s.send)

@@ -106,7 +106,7 @@ func (c *Chatter) Forecast(ctx context.Context, model string) (Forecast, error) 
 	f := Forecast{Model: c.describe(m), RoomBytes: c.disk.roomFor(m, allSlices(m)), MemoryBytes: MemoryBytes()}
 	f.First = f.Model.LocalSlices <= m.Dense()
 	if contextFor := c.cfg.Llama.ContextFor; contextFor != nil && m.Engine() == manifest.EngineLlama {
-		f.PresetContext = contextFor(m.Name())
+		f.PresetContext = contextFor(m.Name(), c.resolver.isListed)
 	}
 	speed, known := c.fetcher.expectedSpeed()
 	f.BytesPerS = speed

@@ -303,6 +303,12 @@ func (r resolver) versions(model string) []*manifest.Manifest {
 	})
 }
 
+// isListed reports whether the catalogue offers a model of that name.
+func (r resolver) isListed(name string) bool {
+	_, listed := r.cfg.Metadata.Catalog().Named(name)
+	return listed
+}
+
 // canStart reports whether the dense weights of m, which every chat with it needs, are on this machine.
 func (r resolver) canStart(m *manifest.Manifest) bool {
 	return len(r.disk.toDownload(m, m.DenseSlices())) == 0
