@@ -56,16 +56,20 @@ func (s *swarm) tryBan() {
 	s.awaitTrueCount(0, "a donor counts again after its ban is lifted", defaultPatience+s.slack)
 }
 
+// tryLowerCaps puts the last copies of retired versions under pressure. If those leave no room for three copies of the rest, the
+// operator discards them, but only once the donors have met their caps.
 func (s *swarm) tryLowerCaps() {
-	if s.halvingNeedsDiscard(s.donorCount / 3) {
-		s.discard()
-	}
-	s.lowerCaps(func() {})
+	crowded := s.halvingNeedsDiscard(s.donorCount / 3)
+	s.lowerCaps(func() {}, func() {
+		if crowded {
+			s.discard()
+		}
+	})
 }
 
 // lowerCaps halves the disks of a third of the donors and chatters, all at once and as they run, and then gives them back.
-// They must be within those caps a minute after meanwhile has returned.
-func (s *swarm) lowerCaps(meanwhile func()) {
+// They must be within those caps a minute after meanwhile has returned. It calls afterwards before it counts the copies.
+func (s *swarm) lowerCaps(meanwhile, afterwards func()) {
 	donors := s.donors[:s.donorCount/3]
 	chatters := s.chatters[:s.chatterCount/3]
 	setCaps := func(divisor int) {
@@ -89,6 +93,7 @@ func (s *swarm) lowerCaps(meanwhile func()) {
 		s.look()
 		return within(donors, s.donorBytes()/2) && within(chatters, cacheBytes/2)
 	})
+	afterwards()
 	if !s.await(copies, "every slice is on three disks after that", noticeDeath+s.slack, s.atFloor) {
 		s.logShortSlices()
 	}

@@ -124,7 +124,7 @@ func (s *swarm) tryLeavingWithoutTheSeed() {
 				sleep(s.life, proofLife+s.slack)
 				seedReturns()
 			}
-		})
+		}, func() {})
 		seedReturns()
 	})
 }
@@ -132,7 +132,7 @@ func (s *swarm) tryLeavingWithoutTheSeed() {
 // tryLeavingBesideTheSeed is that trial in a default swarm whose operator does nothing to help.
 func (s *swarm) tryLeavingBesideTheSeed() {
 	s.leaveAndReturn(s.donors[s.donorCount-copyFloor : s.donorCount])
-	s.lowerCaps(func() {})
+	s.lowerCaps(func() {}, func() {})
 }
 
 func (s *swarm) leaveAndReturn(leavers []*machine) {
