@@ -42,3 +42,15 @@ func TestAPausedDonorSavesAForcedCapButDeletesNothingBlindly(t *testing.T) {
 		t.Errorf("it still has %d bytes", held)
 	}
 }
+
+func TestAForcedCapIsMetOnAStrangersProofs(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	forced, other := s.donor(1.1), s.donor(1.1)
+	s.awaitCopies(2, 2)
+	s.seed.kill()
+	forced.on.run("config", "disk", fmt.Sprint(modelBytes/2000, "kB"), "--force")
+	if held, theirs := forced.on.heldBytes(wire.Donor), other.on.heldBytes(wire.Donor); held > modelBytes/2 || theirs != modelBytes {
+		t.Errorf("of %d bytes it has %d, and the other donor %d", modelBytes, held, theirs)
+	}
+}

@@ -298,7 +298,9 @@ func TestLeaveRefusesWhileTheDriveWithTheSlicesIsAbsent(t *testing.T) {
 	check(t, os.Remove(folder))
 	check(t, os.Symlink(drive, folder))
 	m.run("leave")
-	if _, err := os.Stat(filepath.Dir(folder)); err == nil {
-		t.Error("the donor's folder is still there")
+	left, _ := os.ReadDir(filepath.Dir(folder))
+	onDrive, _ := os.ReadDir(drive)
+	if target, _ := os.Readlink(folder); target != drive || len(left) != 1 || len(onDrive) > 0 {
+		t.Errorf("only the owner's link should be left, but the donor's folder has %v, and the drive %v", left, onDrive)
 	}
 }

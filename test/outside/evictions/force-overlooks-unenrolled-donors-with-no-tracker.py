@@ -19,7 +19,7 @@ def scenario():
     swarm = Swarm(common=generate("common", 4, 25, 1)).start("--unpaced")
     forced = donor(swarm, 0, "50MB")
     need(lambda: swarm.least("common") == 1, 90, "a copy")
-    swarm.operator.do("enrol", "--present")
+    swarm.operator.do("enrol", "--present", "0.0.0.0/0")
     common = forced.slices()
     others = [donor(swarm, i, "50MB") for i in (1, 2)]
     need(lambda: all(d.slices() == common for d in others), 90, "two more copies")
