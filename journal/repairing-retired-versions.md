@@ -14,7 +14,7 @@ Placement orders copies only of listed models, while a leaver deletes on one anc
 | Donors with room look for short versions, and fetch them | Every donor would ask every other, and again anybody could ask for a withdrawn version. |
 | **Holders send** | Only holders count. The giver dials, so nobody can ask for the bytes. It sends the manifest with a signed catalogue that lists it, so the taker needs nobody else. |
 
-None but the last was built. Holders that act together choose the same takers, by rank, so they need no leader.
+None but the last was built. Holders that act together choose the same takers, by rank, so they need no leader. A leaver [cannot wait for those](bugs/one-slow-taker-holds-up-a-leave.md), and uses whoever is fastest.
 
 ## What a review refuted
 

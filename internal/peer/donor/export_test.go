@@ -127,7 +127,7 @@ func HurryWebChecks(d *Donor) { d.webCheckTime = time.Nanosecond }
 // RepairRetired has a donor repair its retired versions now.
 func RepairRetired(ctx context.Context, d *Donor) {
 	for _, version := range d.cfg.Metadata.Retired() {
-		d.Retired.repair(ctx, version, 1)
+		d.Retired.repair(ctx, version)
 	}
 }
 

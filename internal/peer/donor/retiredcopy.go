@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -119,8 +121,8 @@ func (s *retiredStream) readBytes(maxBytes int) (data []byte, _ error) {
 	}
 }
 
-// give offers some slices to a donor in turn, and counts each that it has afterwards.
-func (r *Retired) give(ctx context.Context, taker wire.Peer, version metadata.Retired, share []*shortage) error {
+// give offers some slices to a donor in turn, and calls given with each that needs no further offer.
+func (r *Retired) give(ctx context.Context, taker wire.Peer, version metadata.Retired, share iter.Seq[*shortage], given func(*shortage)) error {
 	d := r.donor
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -135,9 +137,10 @@ func (r *Retired) give(ctx context.Context, taker wire.Peer, version metadata.Re
 		return err
 	}
 	var data []byte
-	for _, short := range share {
+	for short := range share {
 		if data, err = d.cfg.Store.Read(version.Slice(int(short.index)), data); err != nil {
-			continue // The slice has gone or is damaged, so this donor cannot give it.
+			given(short) // The slice has gone or is damaged, so no other taker is worth trying.
+			continue
 		}
 		if _, ok := r.keepsUp(version.ID()); !ok {
 			return errDeclined
@@ -145,7 +148,7 @@ func (r *Retired) give(ctx context.Context, taker wire.Peer, version metadata.Re
 		if err := s.offer(version, short.index, data); err != nil {
 			return err
 		}
-		short.missing--
+		given(short)
 	}
 	return nil
 }
@@ -210,7 +213,7 @@ func (r *Retired) take(s *retiredStream, ref manifest.Ref) error {
 		metadata.Proofs{Store: d.cfg.Metadata}.Restore(proof)
 	}
 	slice, known := d.cfg.Metadata.KeptSlice(ref)
-	if known && (Unled{d}).Keeps(slice.Hash) {
+	if known && (Unled{d}).Keeps(slice) {
 		return nil
 	}
 	if !known || !r.accepts(ref.Model, slice.Bytes) {
@@ -241,7 +244,8 @@ func (r *Retired) accepts(id manifest.ModelID, bytes int) bool {
 	d := r.donor
 	name, ok := r.keepsUp(id)
 	keeping := d.hasDrive() && takesCopies(d) && d.cfg.Trackers.Standing() == wire.Keeping
-	if !ok || !keeping || !d.cfg.Choice.Wants(name) {
+	model, _, _ := strings.Cut(name, "-mmproj") // The catalogue no longer says whose projector a retired one is.
+	if !ok || !keeping || !d.cfg.Choice.wantsEntry(name, []string{model}) {
 		return false
 	}
 	space := d.offeredSpace()

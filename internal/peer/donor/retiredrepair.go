@@ -66,20 +66,10 @@ func (r *Retired) run(ctx context.Context) {
 			short, inventories := r.count(ctx, version, 1)
 			asked += inventories
 			if len(short) > 0 && ctxtime.Sleep(ctx, retiredGrace) {
-				asked += r.repair(ctx, version, 1)
+				asked += r.repair(ctx, version)
 			}
 		}
 		pause = max(time.Duration(asked)*pausePerInventory, minCountPause)
-	}
-}
-
-// HandOn gives other donors the retired slices that would have too few copies without this one, as far as they have room.
-func (r *Retired) HandOn(ctx context.Context, terms Terms) {
-	meta := r.donor.cfg.Metadata
-	for _, version := range meta.Retired() {
-		if !terms.DeleteReplaced || !meta.HasSuccessor(version) {
-			r.repair(ctx, version, 0)
-		}
 	}
 }
 
@@ -129,8 +119,8 @@ func highestFor(hash manifest.Hash, donors []wire.Peer) []wire.Peer {
 }
 
 // repair offers each short slice of a version to one taker after another, and returns how many donors it has asked to count them.
-func (r *Retired) repair(ctx context.Context, version metadata.Retired, ownCopies int) (asked int) {
-	short, asked := r.count(ctx, version, ownCopies)
+func (r *Retired) repair(ctx context.Context, version metadata.Retired) (asked int) {
+	short, asked := r.count(ctx, version, 1)
 	declined := make(map[wire.PeerID]bool)
 	for ctx.Err() == nil {
 		shares := make(map[wire.PeerID][]*shortage)
@@ -149,7 +139,7 @@ func (r *Retired) repair(ctx context.Context, version metadata.Retired, ownCopie
 			break
 		}
 		for id, share := range shares {
-			if err := r.give(ctx, takers[id], version, share); err != nil {
+			if err := r.give(ctx, takers[id], version, slices.Values(share), func(s *shortage) { s.missing-- }); err != nil {
 				r.donor.cfg.Log.Debug("another donor has not taken copies of a retired version", "peer", id, "error", err)
 				declined[id] = true
 			}

@@ -1,10 +1,13 @@
 package donor_test
 
 import (
+	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -34,12 +37,12 @@ func withdrawnBeforeNewcomers(t *testing.T, room int, change func(*trackertest.S
 	return old, holder, later
 }
 
-func wantCopies(t *testing.T, m *manifest.Manifest, donors []*trackertest.Node, want int) {
+func wantCopies(t *testing.T, m *manifest.Manifest, donors []*trackertest.Node, least, most int) {
 	t.Helper()
 	for i := range m.Len() {
 		holders := slices.DeleteFunc(slices.Clone(donors), func(n *trackertest.Node) bool { return !n.Store.Durable(m.Slice(i).Hash) })
-		if len(holders) != want {
-			t.Fatalf("slice %d has %d copies, want %d", i, len(holders), want)
+		if len(holders) < least || len(holders) > most {
+			t.Fatalf("slice %d has %d copies, want %d to %d", i, len(holders), least, most)
 		}
 	}
 }
@@ -49,11 +52,32 @@ func TestAWithdrawnModelIsRepairedAndHandedOn(t *testing.T) {
 	old, holder, later := withdrawnBeforeNewcomers(t, 200, func(*trackertest.Swarm) {})
 	for range 2 {
 		donor.RepairRetired(t.Context(), holder.Donor)
-		wantCopies(t, old, later, wire.Floor-1)
+		wantCopies(t, old, later, wire.Floor-1, wire.Floor-1)
 	}
 	holder.Donor.Resign()
 	holder.Donor.Retired.HandOn(t.Context(), donor.Terms{})
-	wantCopies(t, old, later, wire.Floor)
+	wantCopies(t, old, later, wire.Floor, len(later)) // A slice goes to a second taker if the first is slow.
+}
+
+func TestASlowTakerHoldsUpNoLeaver(t *testing.T) {
+	t.Parallel()
+	old, holder, later := withdrawnBeforeNewcomers(t, 200, func(*trackertest.Swarm) {})
+	var hungUpOn atomic.Int32
+	for _, slow := range later[1:] {
+		slow.Host.Handle(network.RetiredCopy, func(conn network.Conn) {
+			defer conn.Close()
+			io.Copy(io.Discard, conn)
+			if ownFiles(later[0].Store, old) < old.Len() {
+				hungUpOn.Add(1)
+			}
+		})
+	}
+	holder.Donor.Resign()
+	holder.Donor.Retired.HandOn(t.Context(), donor.Terms{})
+	wantCopies(t, old, later, 1, 1)
+	if hungUpOn.Load() > 0 {
+		t.Error("the leaver waited a slow taker out, before it turned to the fast one")
+	}
 }
 
 func TestSomeRetiredVersionsGetNoMoreCopies(t *testing.T) {
@@ -74,7 +98,7 @@ func TestSomeRetiredVersionsGetNoMoreCopies(t *testing.T) {
 			t.Parallel()
 			old, holder, later := withdrawnBeforeNewcomers(t, c.room, func(s *trackertest.Swarm) { c.change(t, s) })
 			donor.RepairRetired(t.Context(), holder.Donor)
-			wantCopies(t, old, later, 0)
+			wantCopies(t, old, later, 0, 0)
 		})
 	}
 }

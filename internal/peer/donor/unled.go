@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -23,8 +24,8 @@ func (u Unled) Offer() wire.RollCall {
 }
 
 // Keeps reports whether the donor has a slice on its disk, and has verified it.
-func (u Unled) Keeps(h manifest.Hash) bool {
-	return u.Donor.cfg.Store.Durable(h) && !u.Donor.cfg.Trackers.AwaitsCheck(h)
+func (u Unled) Keeps(slice manifest.Slice) bool {
+	return store.DurableAs(u.Donor.cfg.Store, slice) && !u.Donor.cfg.Trackers.AwaitsCheck(slice.Hash)
 }
 
 // Fetch makes one copy, as if a tracker had ordered it, and returns when that has succeeded or failed.

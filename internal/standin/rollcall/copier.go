@@ -79,7 +79,7 @@ func (c *copier) next() (a wire.Assignment, ok bool) {
 		offer := c.keeper.Offer()
 		_, begun := c.fetching[a.Ref]
 		wanted := listed && offer.Standing == wire.Keeping && !slices.Contains(offer.Unwanted, a.Ref.Model)
-		if begun || !wanted || c.keeper.Keeps(slice.Hash) {
+		if begun || !wanted || c.keeper.Keeps(slice) {
 			continue
 		}
 		slots := copiesAtOnce

@@ -137,7 +137,7 @@ func (o *ownHoldings) get(models []*manifest.Manifest, keeper Keeper) holdings {
 	o.held = make(holdings)
 	for _, m := range models {
 		for i := range m.Len() {
-			if keeper.Keeps(m.Slice(i).Hash) {
+			if keeper.Keeps(m.Slice(i)) {
 				o.held[m.ID()] = append(o.held[m.ID()], uint32(i))
 			}
 		}

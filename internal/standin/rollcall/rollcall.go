@@ -49,7 +49,7 @@ type Keeper interface {
 	// Offer returns the donor's standing, its room, and the models that it does not want.
 	Offer() wire.RollCall
 	// Keeps reports whether the donor has a verified copy of a slice.
-	Keeps(manifest.Hash) bool
+	Keeps(manifest.Slice) bool
 	// Fetch makes a copy.
 	Fetch(context.Context, wire.Assignment)
 }
