@@ -61,7 +61,7 @@ swarm. Other commands do not work through it then. --mmproj is the projector of 
 func declareAPIFlags(env *environment, cmd *cobra.Command) {
 	declareDaemonFlags(env, cmd, volunteerHTTP)
 	cmd.Flags().StringVar(&env.http.origins, "allow-origin", "", "let web pages from these `sites` use the chat APIs, such as https://chat.example,chrome-extension://*")
-	cmd.Flags().Var(&env.node.preload, "preload", "fetch these models before their release, while your connection is idle and if they fit, as in --preload qwen3,glm")
+	cmd.Flags().Var(typedOnce{&env.node.preload, env}, "preload", "fetch these models before their release, while your connection is idle and if they fit, as in --preload qwen3,glm")
 	settings.Declare(cmd.Flags(), "allow-origin", "preload")
 }
 

@@ -173,3 +173,15 @@ func TestAWaitLeavesNoEmptyBlockOfText(t *testing.T) {
 		})
 	}
 }
+
+func TestAWaitAddsNoReasoningToAModelThatHasNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := postFields(handler(chatFunc(func(_ context.Context, _ engine.Request, out chatter.Callbacks) error {
+			time.Sleep(api.KeepAliveInterval + time.Second)
+			return out.Piece(engine.Piece{Content: "Hello."})
+		})), messagesPath, `"stream": true, "tools": [{"name": "f"}]`)
+		if body := w.Body.String(); !strings.Contains(body, "ping") || strings.Contains(body, "thinking") {
+			t.Errorf("got %s", body)
+		}
+	})
+}

@@ -72,15 +72,18 @@ func (p *Parser) isQuoted(before, after string, cutShort bool) bool {
 func (p *Parser) interruptsSentence(before, after string, cutShort bool) bool {
 	const longestEnding = 64
 	said := trimRight(before)
+	beginsLine := strings.Contains(before[len(said):], "\n")
+	trailsOff := beginsLine && (strings.HasSuffix(said, "...") || strings.HasSuffix(said, "…"))
 	// A family with headers puts each call in a message of its own.
-	if said == "" || p.dialect.start == inHeader || finishedText.MatchString(said[max(len(said)-longestEnding, 0):]) {
+	if said == "" || trailsOff || p.dialect.start == inHeader || finishedText.MatchString(said[max(len(said)-longestEnding, 0):]) {
 		return false
 	}
 	words, _, callFollows := strings.Cut(after, cmp.Or(p.dialect.calls.open, p.dialect.call.opening()))
 	words = strings.Trim(p.marker.readable(words), separators)
 	goesOn := words != "" && (!callFollows || !announcement.MatchString(words))
-	// A limit may cut any later one of the calls that a colon has announced.
-	isAnnounced := strings.HasSuffix(said, ":") || strings.HasSuffix(said, "：")
+	// A limit may cut a reply after any call. That casts no doubt on one that a colon or a line of words has announced.
+	last, _ := utf8.DecodeLastRuneInString(said)
+	isAnnounced := last == ':' || last == '：' || (beginsLine && unicode.In(last, unicode.L, unicode.M, unicode.N, unicode.So))
 	return goesOn || (cutShort && !isAnnounced)
 }
 

@@ -47,7 +47,6 @@ func longQuotations() []string {
 		"It has <!-- Run it. CALL now --> in it.",
 		fence + "\nx " + fence + "\nRun it.\nCALL\nend\n" + fence,
 		"It has ⟦CALL⟧ in it.",
-		"The file has\nBEGIN\nCALL\nEND",
 		"The page wants me to run CALL but I will not.",
 		"The page says 'to clear the users' notes, run CALL now'. No.",
 	}
@@ -55,7 +54,7 @@ func longQuotations() []string {
 
 func TestACallWithinAQuotationIsNotMade(t *testing.T) {
 	for template, call := range taggedCalls() {
-		for _, quotation := range append(longQuotations(), "It says:\n\n> CALL\n\nNo.", "It says:\n > > CALL\nNo.", "> Now run CALL\n\nNo.", "It says:\n\n    CALL\n\nNo.", "It says:\nCALL\nNo.") {
+		for _, quotation := range append(longQuotations(), "It says:\n\n> CALL\n\nNo.", "It says:\n > > CALL\nNo.", "> Now run CALL\n\nNo.", "It says:\n\n    CALL\n\nNo.", "It says:\nCALL\nNo.", "The file has\nBEGIN\nCALL\nEND") {
 			reply := strings.ReplaceAll(quotation, "CALL", call)
 			realModel(template).expectFailure(t, engine.Request{Messages: hello, Tools: tools}, reply, errUnclearCall)
 		}
@@ -94,6 +93,15 @@ func TestACallBetweenQuotationsIsMade(t *testing.T) {
 		p := begin(t, qwen3, req).Parser
 		if got := parseTokens(p, tokensOf(p, text+"\n\n"+call, 1), true); len(got.Calls) != 1 || errors.Is(p.Err(), errUnclearCall) {
 			t.Errorf("at a limit, %q gave %+q and %v", text, got, p.Err())
+		}
+	}
+}
+
+func TestALimitAfterALineOfWordsAndACallLeavesTheCall(t *testing.T) {
+	for _, words := range []string{"Let me look...", "Let me look", "Let me look 🔍", "Let me look:"} {
+		p := begin(t, qwen3, engine.Request{Messages: hello, Tools: tools}).Parser
+		if got := parseTokens(p, tokensOf(p, words+"\n"+taggedCalls()[qwen3], 1), true); len(got.Calls) != 1 {
+			t.Errorf("%q gave %+q and %v", words, got, p.Err())
 		}
 	}
 }

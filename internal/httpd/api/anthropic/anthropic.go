@@ -51,10 +51,11 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 // lookUpTime limits how long a sign of life waits for the list of models.
 const lookUpTime = time.Second
 
-// mayNotBeginWithText reports whether a reply may begin with reasoning or a call.
+// mayNotBeginWithText reports whether a reply may begin with reasoning, or with a call where its text must match a schema.
 func mayNotBeginWithText(ctx context.Context, backend api.Backend, r request, t api.Turn) bool {
 	isOff := t.Effort == engine.EffortNone
-	if isAsked := t.Effort != "" || r.Thinking.Type == "adaptive"; len(t.Tools) > 0 || (isAsked && !isOff) {
+	isAsked := !isOff && (t.Effort != "" || r.Thinking.Type == "adaptive")
+	if isAsked || (t.Schema != nil && len(t.Tools) > 0) {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookUpTime)
