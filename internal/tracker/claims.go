@@ -76,7 +76,7 @@ func (c *claims) stand(now time.Time, version uint64) bool {
 }
 
 // takeCatalogFrom takes a catalogue that a peer has sent, which settles its network's claim.
-func (t *Tracker) takeCatalogFrom(conn network.Conn, m *wire.Catalog) error {
+func takeCatalogFrom(t *Tracker, conn network.Conn, m *wire.Catalog) error {
 	err := t.takeCatalog(m)
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -86,7 +86,7 @@ func (t *Tracker) takeCatalogFrom(conn network.Conn, m *wire.Catalog) error {
 
 // noteStrangersClaim records the version that a refused peer says it has. A restored tracker refuses those whose invites it does
 // not know yet. Anybody can be such a peer, so one is believed only until the tracker has first been sure.
-func (t *Tracker) noteStrangersClaim(conn network.Conn, version uint64) {
+func noteStrangersClaim(t *Tracker, conn network.Conn, version uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if version > t.state.CatalogVersion && !t.certainty.hasBeenSure {

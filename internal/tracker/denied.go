@@ -74,14 +74,14 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 		switch m := m.(type) {
 		case *wire.Catalog:
 			// The session ends whether or not the catalogue is valid.
-			_ = t.takeCatalogFrom(conn, m)
+			_ = takeCatalogFrom(t, conn, m)
 			return
 		// A peer asks to be dialled back (Register) before it sends its Hello, so keep reading.
 		case *wire.Register:
 			continue
 		case *wire.Hello:
 			awaited = m.CatalogVersion > 0
-			t.noteStrangersClaim(conn, m.CatalogVersion)
+			noteStrangersClaim(t, conn, m.CatalogVersion)
 		}
 		if !awaited {
 			return

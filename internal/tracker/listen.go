@@ -112,7 +112,7 @@ func (s *session) handle(m wire.Message, now time.Time, lockAndHandle func(*sess
 	case *wire.Abandon:
 		return nil // Its queries have been answered by now.
 	case *wire.Catalog:
-		return t.takeCatalogFrom(s.conn, m)
+		return takeCatalogFrom(t, s.conn, m)
 	case *wire.Manifest:
 		t.takeManifest(s, m)
 		return nil

@@ -89,7 +89,7 @@ func (c *Client) Freshen(ctx context.Context) bool {
 	c.mu.Lock()
 	gaveUp := since(c.gaveUpAt) < freshenGap
 	c.mu.Unlock()
-	if !gaveUp || c.trackerIsBack(ctx) {
+	if !gaveUp || trackerIsBack(ctx, c) {
 		c.redialUntil(ctx, c.Fresh)
 	}
 	c.HearOthers(ctx)
@@ -97,7 +97,7 @@ func (c *Client) Freshen(ctx context.Context) bool {
 }
 
 // trackerIsBack dials the trackers if none is talking to the node, and reports whether one answers within probePatience.
-func (c *Client) trackerIsBack(ctx context.Context) bool {
+func trackerIsBack(ctx context.Context, c *Client) bool {
 	if c.InTouch() {
 		return false
 	}
