@@ -24,7 +24,7 @@ A seed with a new id signs itself in once a tracker has caught up, or after 40 s
 
 ## Which seed
 
-The operator's seed is the first in the catalogue, or one at its address. A spare has a copy of the folder and its key, and hears of changes only from the swarm. Three rules were built before this one.
+The operator's seed is the first in the catalogue, one at its address, or one on the first tracker's machine. A spare has a copy of the folder and its key, and hears of changes only from the swarm. Three rules were built before this one.
 
 | rule | why it failed |
 |---|---|
@@ -33,7 +33,7 @@ The operator's seed is the first in the catalogue, or one at its address. A spar
 | A swarm's only tracker needs no seed while it has one donor, or later, all the donors that it had. | A change can go round it, through donors that were off at the cut. |
 
 The second shows that a rule which treats all seeds alike must either trust a lone spare or doubt a lone server. So a fact has to tell them apart, and the catalogue's order is one that every tracker has.
-It is wrong if the operator signs in the spare's folder while the first server runs on, cut off.
+The seeds' order alone was not enough: earlier programs listed a seed with a new key last, and a server may move to its spare. It is still wrong if the operator signs in the spare's folder while the first server runs on, cut off.
 
 ## Claims
 

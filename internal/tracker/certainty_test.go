@@ -23,6 +23,7 @@ func TestWhereDonorsAreEnrolledOnlyMostOfThemBearASeedOut(t *testing.T) {
 	} {
 		began := time.Now()
 		tracker := certainty{doubtsSeedsUntil: began.Add(maxCatchUpTime)}
+		tracker.sure(began, witnesses{}) // A tracker may start with no catalogue.
 		w := witnesses{caughtUp: true, seed: true, donors: 10, counted: c.counted, enrolled: 5, takenOver: c.takenOver}
 		if got := tracker.sure(began.Add(c.after), w); got != c.want {
 			t.Errorf("%s: sure is %v", name, got)
@@ -31,12 +32,13 @@ func TestWhereDonorsAreEnrolledOnlyMostOfThemBearASeedOut(t *testing.T) {
 }
 
 func TestASpareSeedIsNotTheOperators(t *testing.T) {
-	first, spare, rekeyed := wire.PeerID{1}, wire.PeerID{2}, wire.PeerID{3}
+	first, spare, rekeyed, moved := wire.PeerID{1}, wire.PeerID{2}, wire.PeerID{3}, wire.PeerID{4}
 	c := catalog.Catalog{
-		Seeds:     []wire.PeerID{first, spare, rekeyed},
-		SeedAddrs: map[wire.PeerID]string{first: "server:4101", spare: "spare:4101", rekeyed: "server:4101"},
+		Seeds:     []wire.PeerID{first, spare, rekeyed, moved},
+		Charter:   catalog.Charter{Trackers: []wire.Peer{{Addrs: []string{"new:4100"}}, {Addrs: []string{"spare:4100"}}}},
+		SeedAddrs: map[wire.PeerID]string{first: "server:4101", spare: "spare:4101", rekeyed: "server:4101", moved: "new:4101"},
 	}
-	for id, want := range map[wire.PeerID]bool{first: true, spare: false, rekeyed: true} {
+	for id, want := range map[wire.PeerID]bool{first: true, spare: false, rekeyed: true, moved: true} {
 		if got := isOperatorsSeed(c, id); got != want {
 			t.Errorf("the seed at %s is the operator's: %v", c.SeedAddrs[id], got)
 		}

@@ -1,6 +1,9 @@
 package tracker
 
 import (
+	"net"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -19,7 +22,7 @@ type certainty struct {
 	wokeAt time.Time
 	// hasBeenSure means that the tracker has confirmed some catalogue since it started.
 	hasBeenSure bool
-	// hadMostEnrolled means that most of the enrolled donors have been in touch at once, or that none was enrolled.
+	// hadMostEnrolled means that most of the enrolled donors have been in touch at once.
 	hadMostEnrolled bool
 	claims          claims
 	// hadDonorsAt is when enough donors were last in touch to confirm the catalogue without a seed.
@@ -62,13 +65,14 @@ func (c *certainty) sure(now time.Time, w witnesses) bool {
 	if now.Sub(c.wokeAt) < wire.Silence {
 		return false
 	}
-	c.hadMostEnrolled = c.hadMostEnrolled || !w.lackMostEnrolled()
+	c.hadMostEnrolled = c.hadMostEnrolled || (w.enrolled > 0 && !w.lackMostEnrolled())
+	borneOut := c.hadMostEnrolled || w.enrolled == 0
 	// No single member ends the wait, since it may have been away for as long as the tracker.
-	if w.caughtUp && w.donors > 1 && c.hadMostEnrolled {
+	if w.caughtUp && w.donors > 1 && borneOut {
 		c.doubtsSeedsUntil = time.Time{}
 	}
 	// A successor began from what a few members told it, so no wait makes its word good.
-	doubtsSeed := now.Before(c.doubtsSeedsUntil) || (w.takenOver && !c.hadMostEnrolled)
+	doubtsSeed := now.Before(c.doubtsSeedsUntil) || (w.takenOver && !borneOut)
 	bySeed := w.seed && !doubtsSeed
 	if w.standForSwarm() {
 		c.hadDonorsAt = now
@@ -102,10 +106,16 @@ func (t *Tracker) confirmCatalog(now time.Time) {
 	t.tellOfConfirmation()
 }
 
-// isOperatorsSeed reports whether a seed is the first in the catalogue, or has taken that one's address. Any other is a spare, which
-// hears of the operator's changes only from the swarm.
+// isOperatorsSeed reports whether a seed has the address of the first in the catalogue, or is on the first tracker's machine.
+// Any other is a spare, which hears of the operator's changes only from the swarm.
 func isOperatorsSeed(c catalog.Catalog, id wire.PeerID) bool {
-	return len(c.Seeds) > 0 && c.SeedAddrs[id] == c.SeedAddrs[c.Seeds[0]]
+	addr := c.SeedAddrs[id]
+	host, _, err := net.SplitHostPort(addr)
+	isOnSeedsMachine := func(trackerAddr string) bool {
+		return err == nil && strings.HasPrefix(trackerAddr, net.JoinHostPort(host, ""))
+	}
+	isFirst := len(c.Seeds) > 0 && addr == c.SeedAddrs[c.Seeds[0]]
+	return isFirst || (len(c.Trackers) > 0 && slices.ContainsFunc(c.Trackers[0].Addrs, isOnSeedsMachine))
 }
 
 // tellOfConfirmation feeds Confirmations. It must be called whenever the state's version changes, or becomes confirmed.

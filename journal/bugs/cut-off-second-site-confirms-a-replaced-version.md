@@ -8,7 +8,7 @@
 
 **Cause.** Any listed seed's word counted, although a spare hears of changes only from the swarm. One donor was enough for a swarm's only tracker.
 
-**Fix.** Only the first seed in the catalogue counts, or one at its address. Without it, it takes the donors that stand for the swarm. [When a catalogue counts as the newest](../when-a-catalogue-is-confirmed.md) has the rule, and the two rules that failed first.
+**Fix.** Only the operator's own seed counts, which the catalogue's order shows. Without it, it takes the donors that stand for the swarm. [When a catalogue counts as the newest](../when-a-catalogue-is-confirmed.md) has the rule, and the two rules that failed first.
 
 **Cost.** While the operator's seed is away, replies in a small swarm are marked unconfirmed. An operator who moves on to the spare's folder must remove the old seed.
 
