@@ -8,7 +8,7 @@
 
 **Cause.** A projector was judged by its own name, which the operator never chose.
 
-**Fix.** No publisher can change a projector, and no publish replaces one that a listed version needs.
+**Fix.** No publisher can change a projector, or replace a model that sees, and no publish replaces one that a listed version needs.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Cause.** The projector was signed before the model was read.
 
-**Fix.** The projector is hashed first, and signed in one change with its model. They also wait together for their files.
+**Fix.** The projector is hashed first, and signed in one change with its model. They also wait together for their files. An outside test of that fix found that a join still settled the two names apart, so it now gives the winning version its projector.
 
 **Cost.** None.
 

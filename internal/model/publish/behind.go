@@ -56,7 +56,7 @@ func (f *Folder) Copies() []Copy { return f.copies() }
 // one has been put in the catalogue's place.
 func (f *Folder) copiesAndSpare() []Copy {
 	spare, _ := os.ReadFile(f.path(spareFile)) // A file that cannot be read fails its verification.
-	return append(f.copies(), Copy{Envelope: spare, Path: f.path(spareFile)})
+	return slices.Concat(f.copies(), []Copy{{Envelope: spare, Path: f.path(spareFile)}}, f.History.followedCopies())
 }
 
 // WithWarnings returns a Folder for the same swarm that calls warn with ErrRetiredKey after a change

@@ -52,6 +52,11 @@ type CaughtUp struct {
 // catalogue that descends from both, and has the changes that keep selects. That needs the root key if
 // both sides have a new charter, or if the folder lacks the newest signing key.
 func (f *Folder) CatchUp(keep Side, dryRun bool) (CaughtUp, error) {
+	if keep == Mine && !dryRun {
+		if err := unfollow(f); err != nil {
+			return CaughtUp{}, err
+		}
+	}
 	done, err := catchUp(f, keep, dryRun)
 	if err == nil {
 		err = settleFollowed(f, &done, keep, dryRun)
@@ -336,6 +341,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	joined.Invites = without(joined.Invites, joined.Revoked...)
 	joined.SetParentsSince(d.milestones.Agreed, parents...)
 	d.Catalog = d.precautions.addTo(joined)
+	rejoinProjectors(d, parents)
 	for _, theirs := range copies {
 		d.noteWithdrawals(theirs.Catalog)
 	}

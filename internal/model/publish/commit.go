@@ -129,9 +129,6 @@ func (d *draft) renewDiscard() {
 // in one step under the lock. The function accept may refuse the current catalogue's envelope.
 func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) error) error {
 	return lockedUnless(f, f.check, func() error {
-		if err := unfollow(f); err != nil {
-			return err
-		}
 		f.notes.finishSaving()
 		f.tickets.makeTagKey()
 		envelope, parent, err := f.read()

@@ -19,7 +19,7 @@ const (
 	alarmFile  = "unreviewed-alarm"
 )
 
-// errFollowed is the ErrBehind of a folder that has signed on top of changes which the operator has never accepted.
+// errFollowed is the ErrBehind of a folder with followed changes which the operator has never accepted.
 var errFollowed = fmt.Errorf("%w: an earlier kestrel took some from the swarm, and you have not accepted them; `kestrel catch-up --dry-run` shows them. "+
 	"If they are yours, run `kestrel catch-up`. If not, run `kestrel catch-up --keep mine`, and then `kestrel rotate-key --stolen`", ErrBehind)
 
@@ -44,25 +44,36 @@ func (h History) forgetFollowed() error {
 	return errors.Join(removeIfThere(h.file(afterFile)), removeIfThere(h.file(beforeFile)), removeIfThere(h.file(alarmFile)))
 }
 
-// unfollow gives the folder its own catalogue back, unless it has signed another since. The nodes still have the swarm's. The
-// caller must hold the folder's lock.
+// unfollow gives the folder its own catalogue back, unless it has signed another since. What it had followed stays in afterFile, as
+// one of the swarm's copies, since a restored server has no other.
 func unfollow(f *Folder) error {
-	before, after, found := f.History.followed()
-	if !found {
-		return nil
-	}
-	if current, err := f.Catalog(); err != nil || !after.Follows(current) {
-		return err
-	}
-	for _, name := range []string{spareFile, catalogFile} {
-		if err := durable.WriteFile(f.path(name), before.Envelope, 0o644); err != nil {
+	return lockedUnless(f, f.check, func() error {
+		before, after, found := f.History.followed()
+		if !found {
+			return nil
+		}
+		if current, err := f.Catalog(); err != nil || !after.Follows(current) {
 			return err
 		}
-	}
-	return f.History.forgetFollowed()
+		for _, name := range []string{spareFile, catalogFile} {
+			if err := durable.WriteFile(f.path(name), before.Envelope, 0o644); err != nil {
+				return err
+			}
+		}
+		return errors.Join(removeIfThere(f.History.file(beforeFile)), removeIfThere(f.History.file(alarmFile)))
+	})
 }
 
-// settleFollowed accepts the followed changes on which the folder has signed, or takes them out if only its own are kept. It adds them to done.
+// followedCopies returns what afterFile holds, if it is there.
+func (h History) followedCopies() []Copy {
+	envelope, err := os.ReadFile(h.file(afterFile))
+	if err != nil {
+		return nil
+	}
+	return []Copy{{Envelope: envelope, Path: h.file(afterFile)}}
+}
+
+// settleFollowed accepts the followed changes, or takes them out of what was signed on top if only its own are kept. It adds them to done.
 func settleFollowed(f *Folder, done *CaughtUp, keep Side, dryRun bool) error {
 	before, after, found := f.History.followed()
 	if !found {
@@ -80,17 +91,15 @@ func settleFollowed(f *Folder, done *CaughtUp, keep Side, dryRun bool) error {
 			}
 			return errUnchanged
 		}
-		own := d.precautions.addTo(merge(after.Catalog, d.Catalog, before.Catalog))
+		own := d.precautions.addTo(merge(after.Catalog, before.Catalog, d.Catalog))
 		own.Charter = d.Charter
-		own.SealedCharter = d.SealedCharter
-		own.Ancestors = d.Ancestors
-		own.MoreAncestors = d.MoreAncestors
 		for batch := range own.Batches {
 			if !slices.Contains(own.Invites, batch) && !slices.Contains(own.Revoked, batch) {
 				delete(own.Batches, batch)
 			}
 		}
-		own.Access = own.WithRevokedDonorsOf(catalog.Access{RevokedDonors: d.RevokedSince(after.Access), Generations: d.Generations})
+		own.RevokedDonors = mergeSets(after.RevokedDonors, before.RevokedDonors, d.RevokedDonors)
+		own.Generations = mergeMaps(after.Generations, before.Generations, d.Generations)
 		d.Catalog = own
 		d.after = append(d.after, f.History.forgetFollowed)
 		done.Swarm = append(done.Swarm, changes(d.parent, d.Catalog)...)

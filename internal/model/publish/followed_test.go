@@ -65,3 +65,27 @@ func TestWhatAnEarlierBuildSignedOnTopOfFollowedChangesIsKept(t *testing.T) {
 		}
 	}
 }
+
+func TestDismissingFollowedChangesKeepsAReplacementThatWasSignedOnTop(t *testing.T) {
+	f, _, _ := followedFolder(t, false, false)
+	check(t, os.Rename(f.History.file(beforeFile), f.path("aside")))
+	own := publishTiny(t, f, "m", 3)
+	check(t, os.Rename(f.path("aside"), f.History.file(beforeFile)))
+	must(f.CatchUp(Mine, false))
+	if versionOf(must(f.Catalog()), "m") != own {
+		t.Error("the operator's own replacement has been undone")
+	}
+}
+
+func TestFollowedChangesOutlastADryRunAndARefusedAnswerWhereNoNodeHasThem(t *testing.T) {
+	followed, swarm, _ := followedFolder(t, false, false)
+	f := backUp(t, followed)
+	must(f.CatchUp(Unchosen, true))
+	if f.WithRoot("absent").RotateStolenKey() == nil || !errors.Is(f.CheckCurrent(), ErrBehind) {
+		t.Error("the answer needed no root key, or the folder no longer counts as behind")
+	}
+	must(f.CatchUp(Unchosen, false))
+	if check(t, f.CheckCurrent()); must(f.Catalog()).Stamp() != must(swarm.Catalog()).Stamp() {
+		t.Error("the followed changes are lost")
+	}
+}

@@ -129,7 +129,10 @@ func (d *draft) retiringEarlierKeys(charter catalog.Charter, copies ...verifiedC
 // Nodes then run a model that the folder's catalogue does not list only for a user who asks for that
 // exact version.
 func (f *Folder) RotateStolenKey() error {
-	copies := f.copies()
+	copies := slices.Concat(f.copies(), f.History.followedCopies())
+	if err := unfollow(f); err != nil {
+		return err
+	}
 	// The usual check that the catalogue has no unknown fields is skipped. Otherwise a thief could
 	// prevent the rotation by adding such a field.
 	anyFields := func([]byte) error { return nil }

@@ -71,7 +71,9 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c.DiscardIn = 0                   // One side may have retired a model since the other's discard.
 	c.DiscardedUpTo = manifest.Hash{} // The joined list of retired versions has another order.
 	c.Charter = mergeCharters(base.Charter, ours.Charter, theirs.Charter)
-	c.OldestProtocol = max(ours.OldestProtocol, theirs.OldestProtocol)
+	if theirs.OldestProtocol == base.OldestProtocol {
+		c.OldestProtocol = ours.OldestProtocol
+	}
 	if theirs.PublicTicket == base.PublicTicket {
 		c.PublicTicket = ours.PublicTicket
 	}

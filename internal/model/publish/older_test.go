@@ -44,3 +44,13 @@ func TestWhatOlderMembersCannotReadNeedsConsentOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestDismissingAThiefsChangesLetsOlderMembersInAgain(t *testing.T) {
+	f := newPublicFolder(t)
+	thief := backUp(t, f)
+	enrolBatch(thief)
+	must(hearing(f, thief).CatchUp(Mine, false))
+	if must(f.Catalog()).NeedsProtocol() != 0 {
+		t.Error("they are still refused")
+	}
+}

@@ -104,6 +104,31 @@ func (d *draft) withdrawSpareProjectors() {
 	}
 }
 
+// rejoinProjectors gives each version of a join its projector, if every side that lists the version has that. Their names are settled apart.
+func rejoinProjectors(d *draft, sides []catalog.Catalog) {
+	for _, m := range d.All() {
+		if m.Facts.Projector == "" || hasProjectorOf(d.Catalog, m) {
+			continue
+		}
+		listing := slices.DeleteFunc(slices.Clone(sides), func(side catalog.Catalog) bool {
+			_, listed := side.Model(m.ID())
+			return !listed
+		})
+		if len(listing) == 0 || slices.ContainsFunc(listing, func(side catalog.Catalog) bool { return !hasProjectorOf(side, m) }) {
+			continue
+		}
+		projector, _ := listing[0].Named(ProjectorName(m))
+		inTheWay, taken := d.Named(projector.Name)
+		isNeeded := slices.ContainsFunc(d.All(), func(other catalog.Model) bool { return isProjectorOf(inTheWay, other) })
+		if taken && (isNeeded || inTheWay.Facts.Purpose != gguf.Projecting) {
+			d.conflicts = append(d.conflicts, fmt.Sprintf("%s@%.12s cannot see pictures, since the other side uses the name %s. Publish it again with --mmproj.", m.Name, m.Manifest, projector.Name))
+			continue
+		}
+		d.unlist(projector.Name)
+		d.Models = append(d.Models, projector)
+	}
+}
+
 // withPartners returns some versions with the projectors that c lists for them, and with the models of those that are projectors.
 func withPartners(c catalog.Catalog, versions []manifest.Hash) []manifest.Hash {
 	for _, m := range c.Models {

@@ -76,3 +76,28 @@ func TestAProjectorWaitsWithItsModelsFile(t *testing.T) {
 	check(t, os.Remove(must(publishSeeing(t, f, Options{}, "m-mmproj", 2))))
 	wantSight(t, seed.announce(f))
 }
+
+func TestAJoinKeepsAModelWithItsProjector(t *testing.T) {
+	for _, withdraws := range []bool{false, true} {
+		swarm := newFolder(t)
+		must(publishSeeing(t, swarm, Options{}, "m-mmproj", 1))
+		f := backUp(t, swarm)
+		first, _ := must(swarm.Catalog()).Named("m")
+		must(swarm.Publish(t.Context(), tiny(2).Write(t), Options{Name: "m", Facts: func(gguf.Model) gguf.Facts { return first.Facts }}))
+		if withdraws {
+			check(t, f.Withdraw("m"))
+		} else {
+			must(publishSeeing(t, f, Options{}, "m-mmproj", 3))
+		}
+		must(hearing(f, swarm).CatchUp(Unchosen, false))
+		wantSight(t, must(f.Catalog()))
+	}
+}
+
+func TestAPublisherCannotBlindAModel(t *testing.T) {
+	f := newPublicFolder(t)
+	must(publishSeeing(t, f, Options{}, "m-mmproj", 1))
+	if Submit(f, must(AllowPublisher(f, "alice", []string{"m"})).Ticket.Key(), staging(t, "m", 2)) == nil {
+		t.Error("her version, which has no projector, is staged")
+	}
+}

@@ -108,6 +108,8 @@ func Submit(f *Folder, ticket catalog.Key, s Submission) error {
 		}
 		if listed, _ := c.Named(name); listed.Facts.Purpose == gguf.Projecting {
 			return fmt.Errorf("%s is a projector, which only the operator can change", name)
+		} else if listed.Facts.Projector != "" && (s.Action == Stage || s.Action == Release) {
+			return fmt.Errorf("%s sees pictures, and only the operator can publish a version that does", name)
 		}
 		return f.permit(c)
 	}
