@@ -8,7 +8,7 @@
 
 **Cause.** The takeover kept the public ticket only if the successor had joined with it.
 
-**Fix.** It makes another. The former one goes on working, and is revoked with it.
+**Fix.** It makes another. The former one goes on working, and is revoked with it. An outside test of that fix found two joins that went wrong: one reopened a swarm that the operator had closed, and `--keep swarm` dropped the new ticket. A join now treats the two tickets as one invite.
 
 **Cost.** One field in the catalogue.
 

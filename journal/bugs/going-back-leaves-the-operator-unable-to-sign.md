@@ -8,7 +8,7 @@
 
 **Cause.** The swarm keeps the newer catalogue, and the older `catch-up` adopts it. That program cannot be changed.
 
-**Fix.** The guide gives `catch-up --keep mine` as the first step.
+**Fix.** The guide gives `catch-up --keep mine` as the first step. It must run beside `tracker` and `seed`, since the `host` of ed313c81 takes the newer catalogue by itself.
 
 **Cost.** Changes since the backup must be made again.
 

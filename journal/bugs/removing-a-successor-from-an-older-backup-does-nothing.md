@@ -8,7 +8,7 @@
 
 **Cause.** A folder that named nobody signed nothing.
 
-**Fix.** A removal is always signed, two eras on, or beyond any takeover that the server has heard of.
+**Fix.** A removal is always signed, two eras on, or beyond any takeover that the server has heard of. An outside test of that fix found that a later join brought the successor back, since neither the backup nor the removal names one. A removal now stands in every join.
 
 **Cost.** A backup that lacks two appointments must first hear of the takeover.
 

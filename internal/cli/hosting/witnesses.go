@@ -118,7 +118,7 @@ func (s *startup) checkKnowsPublishers(ctx context.Context, seed *node.Seed) err
 	}
 	switch {
 	case s.folder.MayBeOld(): // Donors may be out of date too, and this folder is known to be a copy.
-		return errors.New("it has been restored or copied, and signs for nobody until " + remedy)
+		return errors.New("it has been restored or copied, and signs for nobody until " + remedy + ", once its tracker has caught up")
 	case !awaitFresh(ctx, seed):
 		return errors.New("it has yet to hear from the swarm; try again in two minutes")
 	case doubts() && !s.hearWitnesses(ctx, seed):

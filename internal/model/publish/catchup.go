@@ -303,6 +303,9 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 			removedTrackers = nil
 		}
 		joined = merge(base, joined, theirs.Catalog)
+		if found {
+			joined.Charter = withRemovalOf(d.parent.Charter, parted.Charter, joined.Charter)
+		}
 		joined.Retired = retired
 		joined.RevokedDonors = donors.RevokedDonors
 		joined.Generations = donors.Generations
@@ -353,7 +356,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	d.BannedNetworks = withRoomFor(d, d.BannedNetworks, copies[0].BannedNetworks)
 	d.removeSeeds(removedSeeds...)
 	d.banStolen(removedSeeds...)
-	if !d.HasPublicInvite() {
+	if !d.HasPublicInvite() || slices.ContainsFunc(d.FormerPublicTickets, d.Revokes) {
 		// The operator's own invite may have been the other side's. If its ticket is damaged, the rest is joined all the same.
 		_ = d.close()
 	}

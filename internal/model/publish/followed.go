@@ -98,9 +98,14 @@ func settleFollowed(f *Folder, done *CaughtUp, keep Side, dryRun bool) error {
 				delete(own.Batches, batch)
 			}
 		}
-		own.RevokedDonors = mergeSets(after.RevokedDonors, before.RevokedDonors, d.RevokedDonors)
-		own.Generations = mergeMaps(after.Generations, before.Generations, d.Generations)
+		own.RevokedDonors = union(own.RevokedDonors, before.RevokedDonors...)
 		d.Catalog = own
+		// As in a join, a revocation stands, and so does the removal of a seed.
+		d.revoke(d.parent.Revoked...)
+		d.Closed = d.Closed || d.parent.Closed
+		removed := without(before.Seeds, after.Seeds...)
+		d.removeSeeds(removed...)
+		d.banStolen(removed...)
 		d.after = append(d.after, f.History.forgetFollowed)
 		done.Swarm = append(done.Swarm, changes(d.parent, d.Catalog)...)
 		if dryRun {

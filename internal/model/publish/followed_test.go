@@ -48,7 +48,7 @@ func TestTheAnswerToATheftHasNothingThatAnEarlierBuildFollowed(t *testing.T) {
 }
 
 func TestWhatAnEarlierBuildSignedOnTopOfFollowedChangesIsKept(t *testing.T) {
-	for keep, bans := range map[Side][]string{Unchosen: {"11.0.0.0/8", "12.0.0.0/8"}, Mine: {"10.0.0.0/8", "12.0.0.0/8"}} {
+	for keep, bans := range map[Side][]string{Unchosen: {"11.0.0.0/8", "12.0.0.0/8"}, Mine: {"12.0.0.0/8", "10.0.0.0/8"}} {
 		f, swarm, own := followedFolder(t, false, true)
 		must(f.CatchUp(keep, true))
 		if !errors.Is(f.RotateStolenKey(), ErrBehind) || !errors.Is(f.Withdraw("m"), ErrBehind) {
@@ -69,11 +69,13 @@ func TestWhatAnEarlierBuildSignedOnTopOfFollowedChangesIsKept(t *testing.T) {
 func TestDismissingFollowedChangesKeepsAReplacementThatWasSignedOnTop(t *testing.T) {
 	f, _, _ := followedFolder(t, false, false)
 	check(t, os.Rename(f.History.file(beforeFile), f.path("aside")))
-	own := publishTiny(t, f, "m", 3)
+	publishTiny(t, f, "m", 3)
+	check(t, f.Revoke(PublicInvite), os.WriteFile(f.History.file(afterFile), must(f.Envelope()), 0o644))
+	own := publishTiny(t, f, "m", 4)
 	check(t, os.Rename(f.path("aside"), f.History.file(beforeFile)))
 	must(f.CatchUp(Mine, false))
-	if versionOf(must(f.Catalog()), "m") != own {
-		t.Error("the operator's own replacement has been undone")
+	if c := must(f.Catalog()); versionOf(c, "m") != own || c.HasPublicInvite() {
+		t.Error("the operator's own replacement has been undone, or a revocation has")
 	}
 }
 

@@ -223,14 +223,7 @@ func (d *draft) charterAfterTheft(copies []Copy) catalog.Charter {
 				base = merged.Catalog
 			}
 		}
-		next = mergeCharters(base.Charter, next, theirs.Charter)
-	}
-	// The root key begins an era in order to end an appointment, which no earlier charter may bring back.
-	for _, other := range charters {
-		if other.Appointment == nil && other.Era() == next.Era() && other.Era() > c.Era() {
-			next.Successor = other.Successor
-			next.Appointment = nil
-		}
+		next = withRemovalOf(c.Charter, base.Charter, mergeCharters(base.Charter, next, theirs.Charter))
 	}
 	next.Epoch++
 	var genuine []manifest.Hash

@@ -34,6 +34,13 @@ func mergeCharters(base, ours, theirs catalog.Charter) catalog.Charter {
 		c.Successor = theirs.Successor
 		c.Appointment = theirs.Appointment
 	}
+	// The root key begins an era in order to end an appointment, which no earlier charter may bring back.
+	for _, pair := range [][2]catalog.Charter{{ours, theirs}, {theirs, ours}} {
+		if later, earlier := pair[0], pair[1]; later.Appointment == nil && later.Era() > earlier.Era() {
+			c.Successor = later.Successor
+			c.Appointment = nil
+		}
+	}
 	if ours.Key == base.Key {
 		c.Key = theirs.Key
 	}

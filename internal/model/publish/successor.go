@@ -50,7 +50,17 @@ func checkStillAppointed(ours catalog.Catalog, copies []verifiedCopy) error {
 	return nil
 }
 
-// withServersOf returns c with the appointment, the trackers and the seeds of a successor's catalogue.
+// withRemovalOf returns a merged charter with no successor, if ours has removed any since base. That removal may not have known of the
+// one whom the other side has named.
+func withRemovalOf(ours, base, merged catalog.Charter) catalog.Charter {
+	hasRemoved := ours.Era() > base.Era() && ours.Successor == catalog.Key{}
+	if hasRemoved && merged.Successor != (catalog.Key{}) {
+		return merged.WithSuccessor(catalog.Key{})
+	}
+	return merged
+}
+
+// withServersOf returns c with the appointment, the trackers, the seeds and the public invite of a successor's catalogue.
 func withServersOf(successors, c catalog.Catalog) catalog.Catalog {
 	c.Appointment = successors.Appointment
 	c.Epoch = successors.Epoch
@@ -58,6 +68,11 @@ func withServersOf(successors, c catalog.Catalog) catalog.Catalog {
 	c.Trackers = successors.Trackers
 	c.Seeds = successors.Seeds
 	c.SeedAddrs = successors.SeedAddrs
+	if successors.HasPublicInvite() && len(successors.FormerPublicTickets) > 0 {
+		c.PublicTicket = successors.PublicTicket
+		c.FormerPublicTickets = successors.FormerPublicTickets
+		c.Invites = union(slices.Clone(c.Invites), c.PublicTicket)
+	}
 	return c
 }
 

@@ -155,3 +155,41 @@ func TestASuccessorWithANamedInviteCanOfferAndRevokeThePublicOne(t *testing.T) {
 		t.Error("one of the two has outlasted the revocation")
 	}
 }
+
+func TestARemovalInABackupOutlastsAJoinAndATheft(t *testing.T) {
+	for earlierOnes := range 3 {
+		for name, step := range map[string]func(*Folder) error{
+			"a join":  func(f *Folder) error { return second(f.CatchUp(Unchosen, false)) },
+			"a theft": (*Folder).RotateStolenKey,
+		} {
+			swarm := newPublicFolder(t)
+			f := backUp(t, swarm)
+			for range earlierOnes {
+				appointed(t, swarm)
+			}
+			heir := must(takeOver(t, swarm, appointed(t, swarm)))
+			check(t, NameSuccessor(f, catalog.Key{}), step(hearing(f, swarm)))
+			if c := must(f.Catalog()); c.Successor != (catalog.Key{}) || !c.Follows(must(heir.Catalog())) {
+				t.Errorf("after %d earlier successors and %s, the last can take over", earlierOnes, name)
+			}
+		}
+	}
+}
+
+func TestASuccessorsPublicInviteIsValidAfterAJoinOnlyIfTheSwarmsWas(t *testing.T) {
+	for _, keep := range []Side{Unchosen, Swarms} {
+		for _, revoked := range []bool{false, true} {
+			f := newPublicFolder(t)
+			heir := must(takeOver(t, f, appointed(t, f)))
+			offered := must(heir.NamedInvite(PublicInvite)).Ticket.Key()
+			check(t, f.TrustEveryone(true))
+			if revoked {
+				check(t, f.Revoke(PublicInvite))
+			}
+			must(hearing(heir, f).CatchUp(keep, false))
+			if c := must(heir.Catalog()); c.Honours(offered) == revoked || c.HasPublicInvite() == revoked {
+				t.Errorf("keeping %q, where the swarm has revoked it: %v, the invite works: %v", keep, revoked, c.Honours(offered))
+			}
+		}
+	}
+}
