@@ -18,7 +18,8 @@ func newSeedsCommand(env *environment) *cobra.Command {
 ban applies to them. So remove a seed that you no longer run, or whose key someone else may have. That also
 bans its id, so if you start it again, it makes a new key.
 
-The first seed on the list is taken for the one whose folder you use, so its word confirms the catalogue.`,
+The first seed on the list, or one on the first tracker's host, is taken for the one whose folder you use, so its
+word confirms the catalogue.`,
 		Example: "  kestrel seeds\n  kestrel seeds --remove ID",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
