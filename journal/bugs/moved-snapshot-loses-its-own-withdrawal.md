@@ -10,4 +10,4 @@
 
 **Fix.** None was built. Joining from the last version that a tracker had confirmed would apply the last change of every ordinary backup a second time, and so lift a ban that the swarm had made again.
 
-**Test.** The script `moved-snapshot-loses-its-own-withdrawal`.
+**Test.** `TestACopyOfAVeryOldSnapshotKeepsItsOwnBan`, which is expected to fail, and the script `moved-snapshot-loses-its-own-withdrawal`.

@@ -10,4 +10,4 @@
 
 **Fix.** None was built. Holding it back whenever no tracker lists it is what once [undid a replacement](second-seed-undoes-a-replacement.md), which is a wrong answer where this is an outage. Announcing nothing until a tracker is sure needs a tracker that can become sure without its seed's catalogue, and a restored one has no other.
 
-**Test.** The script `second-seed-lets-a-fileless-replacement-out`.
+**Test.** `TestAReplacementWaitsForItsFileBesideASecondSeed`, which is expected to fail, and the script `second-seed-lets-a-fileless-replacement-out`.
