@@ -1,6 +1,6 @@
 # What a name means
 
-**Decision, which stands.** Package `cli/presets` turns a name into a model and its settings, for `run`, `show`, `stop` and every API, with a swarm or with files. A preset comes first, and then a tag, which only commands complete. A context that is typed comes before a preset's. Commands that delete take no preset, and guess no tag.
+**Decision, which stands.** Package `cli/presets` turns a name into a model and its settings, for `run`, `show`, `stop` and every API, with a swarm or with files. `pull`, `export` and `import` take presets too. A preset comes first, and then a tag, which only `run`, `show` and `stop` complete. A context that is typed comes before a preset's. Commands that delete take no preset, and guess no tag.
 
 ## The problem
 

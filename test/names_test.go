@@ -65,3 +65,17 @@ func TestServeFileTakesPresets(t *testing.T) {
 		}
 	}
 }
+
+func TestPullKeepsTheModelThatRunMeans(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	file := generate(t, 2)
+	s.operator.run("publish", "--no-profile", "--name", "meant", file)
+	s.awaitCatalog()
+	m := s.volunteer()
+	m.run("preset", model, "meant")
+	m.run("pull", "--all", model)
+	if got, want := m.run("run", model, prompt, "--max-tokens", "12", "--offline"), m.run("run", "--file", file, prompt, "--max-tokens", "12"); got != want {
+		t.Errorf("offline, the preset gives %q, and its model's file %q", got, want)
+	}
+}
