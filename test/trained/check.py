@@ -105,7 +105,7 @@ class TrainedModels(unittest.TestCase):
         results = OPENAI.post("/rerank", body={"model": "reranker", **EXPECTED["ranking"]}, cast_to=object)["results"]
         for ours, theirs in zip(results, EXPECTED["scores"], strict=True):
             self.assertEqual(ours["index"], theirs["index"])
-            self.assertAlmostEqual(ours["relevance_score"], theirs["relevance_score"], delta=TOLERANCE)
+            self.assertAlmostEqual(ours["relevance_score"], theirs["relevance_score"], delta=TOLERANCE * abs(theirs["relevance_score"]))
 
 
 unittest.main()

@@ -12,6 +12,7 @@ import time
 import urllib.request
 
 from huggingface_hub import snapshot_download
+from safetensors.torch import load, save
 from transformers import AutoTokenizer
 
 OUT = pathlib.Path(sys.argv[1])
@@ -59,6 +60,11 @@ def llama_server(name, *flags):
 folders = {}
 for name, (repository, kind) in MODELS.items():
     folders[name] = snapshot_download(repository, allow_patterns=["*.json", "*.txt", "model*.safetensors", "README.md"])
+    if name == "reranker":
+        # The converter drops BERT's pooler, without which the scores mean nothing. It keeps the same layer under RoBERTa's name.
+        weights = pathlib.Path(folders[name]) / "model.safetensors"
+        tensors = {key.replace("bert.pooler.", "classifier."): tensor for key, tensor in load(weights.read_bytes()).items()}
+        weights.write_bytes(save(tensors))
     subprocess.run([sys.executable, shutil.which("convert_hf_to_gguf.py"), folders[name], "--outtype", kind, "--outfile", OUT / f"{name}.gguf"], check=True)
 
 # This setting of the model's leaves a picture in one tile, where there would be up to 17.

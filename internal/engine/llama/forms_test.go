@@ -100,3 +100,22 @@ func TestGemma3nSeesAsItsWholeFileDoes(t *testing.T) {
 	req.MaxTokens = 2
 	expect(t, paged, req, chat(t, whole, req))
 }
+
+func TestABERTThatReranksIsRefusedWithoutItsPooler(t *testing.T) {
+	t.Parallel()
+	for pooler, isRefused := range map[string]bool{"": true, "cls": false} {
+		path := handmade(t, "bert", 1, map[string]any{"attention.layer_norm_epsilon": float32(1e-5)}, map[string][]int64{
+			"token_embd": {width, words}, "token_types": {width, 2}, "position_embd": {width, 512}, "cls.output": {width, 1},
+			".attn_q .attn_k .attn_v .attn_output .ffn_up .ffn_down " + pooler:                                                         {width, width},
+			"token_embd_norm .attn_output_norm .layer_output_norm token_embd_norm.bias .attn_output_norm.bias .layer_output_norm.bias": {width},
+		})
+		w := openWeights(t, path)
+		for _, err := range []error{
+			llama.Check(t.Context(), onCPU(t), w.files), w.engine(t, onCPU(t)).Load(t.Context()), closing(t, llama.NewFile(onCPU(t), path)).Load(t.Context()),
+		} {
+			if (err != nil) != isRefused || (isRefused && !strings.Contains(err.Error(), "pooler")) {
+				t.Errorf("with the pooler %q: %v", pooler, err)
+			}
+		}
+	}
+}

@@ -30,6 +30,9 @@ func (m *model) checkHeader(raw []byte) error {
 	if err := m.judge(header); err != nil {
 		return engine.Refuse("%v", err)
 	}
+	if err := checkClassifier(header.Metadata, header.Tensors); err != nil {
+		return err
+	}
 	pooling := gguf.PoolingOf(header.Metadata, header.Tensors)
 	template, _ := header.Metadata.String("tokenizer.chat_template")
 	if _, err := usableTemplate(template, pooling); err != nil {
@@ -41,6 +44,21 @@ func (m *model) checkHeader(raw []byte) error {
 		return engine.Refuse("llama.cpp can load it only from a whole file: %v", err)
 	}
 	return m.checkKind(header.Metadata, pooling)
+}
+
+// checkClassifier refuses a BERT that reranks, if its file has the classifier but not the layer before that. llama.cpp would go
+// without it, and give scores that mean nothing.
+func checkClassifier(metadata gguf.Metadata, tensors []gguf.Tensor) error {
+	has := func(name string) bool {
+		return slices.ContainsFunc(tensors, func(t gguf.Tensor) bool { return t.Name == name })
+	}
+	arch, _ := metadata.String(gguf.KeyArchitecture)
+	reranks := gguf.PoolingOf(metadata, tensors) == gguf.RankPooling
+	if arch != "bert" || !reranks || !has("cls.output.weight") || has("cls.weight") {
+		return nil
+	}
+	return engine.Refuse("this reranker's file lacks BERT's pooler, so its scores would mean nothing; use another, such as bge-reranker-v2-m3, " +
+		"or convert it again with the tensors bert.pooler.dense renamed classifier.dense")
 }
 
 // usableTemplate checks a model's chat template, and returns it. A model that computes vectors never uses its own, and gets none.
