@@ -12,4 +12,4 @@
 
 **Cost.** A request's pictures wait for another's.
 
-**Test.** The script of the same name, since only a measurement of memory shows it.
+**Test.** `TestAPictureWaitsForAnothersDecodingUntilItsClientLeaves`.
