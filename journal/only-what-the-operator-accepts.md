@@ -28,7 +28,7 @@ The libraries already were that second file. So the decision only deleted code.
 
 ## Folders of ed313c81
 
-Such a folder counts as behind. If it has only followed, `--stolen` and `catch-up --keep mine` first give it its earlier catalogue back. The first migration did that at any command, and deleted the followed one; an outside test then lost a revocation to a dry run, in a backup where no library had it. It also let the backup win over a replacement that was signed on top. One that has signed on top counts as behind until the operator accepts the followed changes, or takes them out with `catch-up --keep mine`. Signing the separated catalogue during the upgrade was rejected: the seed would announce it, and undo the operator's true changes.
+Such a folder counts as behind. If it has only followed, `--stolen` and `catch-up --keep mine` first give it its earlier catalogue back. The first migration did that at any command, and deleted the followed one; an outside test then lost a revocation to a dry run, in a backup where no library had it. It also let the backup win over a replacement that was signed on top. One that has signed on top counts as behind until the operator accepts the followed changes, or takes them out with `catch-up --keep mine`, together with what their publishers have published since. Signing the separated catalogue during the upgrade was rejected: the seed would announce it, and undo the operator's true changes.
 
 ## The rules beside it
 

@@ -73,6 +73,25 @@ func (h History) followedCopies() []Copy {
 	return []Copy{{Envelope: envelope, Path: h.file(afterFile)}}
 }
 
+// withUnacceptedPublishers returns the followed catalogue with the versions that the seed has since signed on a leave which came
+// with it. Those then count as followed changes too.
+func withUnacceptedPublishers(after, before, current catalog.Catalog) catalog.Catalog {
+	adding := func(followed, signed []catalog.Model) []catalog.Model {
+		for _, m := range signed {
+			cameWithIt := func(ticket catalog.Key) bool {
+				return ticket.String() == m.Publisher && after.MayPublish(ticket, m.Name) && !before.MayPublish(ticket, m.Name)
+			}
+			if slices.ContainsFunc(publishersOf(after), cameWithIt) {
+				followed = append(slices.DeleteFunc(slices.Clone(followed), func(other catalog.Model) bool { return other.Name == m.Name }), m)
+			}
+		}
+		return followed
+	}
+	after.Models = adding(after.Models, current.Models)
+	after.Staged = adding(after.Staged, current.Staged)
+	return after
+}
+
 // settleFollowed accepts the followed changes, or takes them out of what was signed on top if only its own are kept. It adds them to done.
 func settleFollowed(f *Folder, done *CaughtUp, keep Side, dryRun bool) error {
 	before, after, found := f.History.followed()
@@ -91,7 +110,7 @@ func settleFollowed(f *Folder, done *CaughtUp, keep Side, dryRun bool) error {
 			}
 			return errUnchanged
 		}
-		own := d.precautions.addTo(merge(after.Catalog, before.Catalog, d.Catalog))
+		own := d.precautions.addTo(merge(withUnacceptedPublishers(after.Catalog, before.Catalog, d.Catalog), before.Catalog, d.Catalog))
 		own.Charter = d.Charter
 		for batch := range own.Batches {
 			if !slices.Contains(own.Invites, batch) && !slices.Contains(own.Revoked, batch) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // followedFolder returns a folder as ed313c81 leaves it, once its server has taken a replacement, a ban and the lifting of another.
@@ -89,5 +90,21 @@ func TestFollowedChangesOutlastADryRunAndARefusedAnswerWhereNoNodeHasThem(t *tes
 	must(f.CatchUp(Unchosen, false))
 	if check(t, f.CheckCurrent()); must(f.Catalog()).Stamp() != must(swarm.Catalog()).Stamp() {
 		t.Error("the followed changes are lost")
+	}
+}
+
+func TestDismissingFollowedChangesTakesBackWhatTheirPublisherHasPublished(t *testing.T) {
+	f := newPublicFolder(t)
+	own := publishTiny(t, f, "m", 1)
+	before := must(f.Envelope())
+	mallory := must(AllowPublisher(f, "mallory", []string{"*"})).Ticket.Key()
+	after := must(f.Envelope())
+	his := staging(t, "m", 2)
+	check(t, Submit(f, mallory, his), Submit(f, mallory, Submission{Action: Release, Entry: his.Entry}), Submit(f, mallory, staging(t, "n", 3)))
+	check(t, os.WriteFile(f.History.file(beforeFile), before, 0o644), os.WriteFile(f.History.file(afterFile), after, 0o644))
+	must(f.CatchUp(Mine, false))
+	wantVersions(t, f, own, manifest.Hash{})
+	if staged := must(f.Catalog()).Staged; len(staged) > 0 {
+		t.Errorf("%v is still staged", staged)
 	}
 }

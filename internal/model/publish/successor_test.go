@@ -3,6 +3,7 @@ package publish
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -112,7 +113,7 @@ func TestARemovedSuccessorIsToldSoAndSignsNothing(t *testing.T) {
 	was := must(heir.Catalog()).Stamp()
 	check(t, NameSuccessor(f, catalog.Key{}))
 	_, err := heir.CatchUp(Unchosen, false)
-	if err == nil || heir.RotateStolenKey() == nil || must(heir.Catalog()).Stamp() != was {
+	if err == nil || !strings.Contains(err.Error(), "has ended") || heir.RotateStolenKey() == nil || must(heir.Catalog()).Stamp() != was {
 		t.Errorf("catching up gives %v", err)
 	}
 }
