@@ -238,9 +238,11 @@ func TestSettings(t *testing.T) {
 
 func TestAChatGoesOnSoonAfterItsSeedRestarts(t *testing.T) {
 	steady := run(t, sim.DefaultOptions(), lone...).Turns[0].StallS
-	killed := run(t, sim.DefaultOptions(), append(lone, "events: []", "events: [{at_s: 30, do: kill, who: seed, count: 1, for_s: 5}]")...).Turns[0].StallS
-	if killed < steady+5 || killed > steady+15 {
-		t.Errorf("five seconds without the seed took the stall from %.0f to %.0f s", steady, killed)
+	for _, atS := range []string{"10", "30"} {
+		killed := run(t, sim.DefaultOptions(), append(lone, "events: []", "events: [{at_s: "+atS+", do: kill, who: seed, count: 1, for_s: 5}]")...).Turns[0].StallS
+		if killed < steady+5 || killed > steady+15 {
+			t.Errorf("five seconds without the seed, from %s s on, took the stall from %.1f to %.1f s", atS, steady, killed)
+		}
 	}
 }
 
