@@ -36,7 +36,7 @@ test: test-deps $(GOTESTSUM) ## Install what the tests need, and run them with t
 known: test-deps $(GOTESTSUM) ## Run the scripts that show open bugs, which are expected to fail. Run it as root.
 	$(GO_TEST) -tags outside -count=1 -timeout 40m -parallel 8 -run OpenBugs ./test/outside
 
-outside: test-deps $(GOTESTSUM) ## Run every script from outside tests. Run it as root; it takes about ten minutes.
+outside: test-deps $(GOTESTSUM) ## Run every script from outside tests. Run it as root; it takes about half an hour.
 	$(GO_TEST) -tags outside -count=1 -timeout 90m -parallel 8 ./test/outside
 
 fuzz: ## Run every fuzz target for FUZZTIME each. That takes about ten minutes.

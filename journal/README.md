@@ -136,6 +136,9 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [trackers-plan-deletions](trackers-plan-deletions.md): Should trackers plan deletions, with donors only vetoing?
 - [large-donors](large-donors.md): A donor with terabytes.
 - [repair-without-trackers](repair-without-trackers.md): Repair with no tracker: a roll call, and one plan that everybody makes.
+- [choices-in-placement](choices-in-placement.md): A shortage holds back only the donors that take its model.
+- [forced-caps](forced-caps.md): A forced cap deletes no last copy.
+- [repairing-retired-versions](repairing-retired-versions.md): Trusted donors repair retired versions among themselves.
 
 ## Trust and abuse
 
@@ -158,6 +161,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [a-large-catalogue](a-large-catalogue.md): A catalogue of thousands of models.
 - [sharing-the-operators-work](sharing-the-operators-work.md): Restores, publishers and successors.
 - [every-start-is-a-restore](every-start-is-a-restore.md): What a server may do before it has heard from the swarm.
+- [only-what-the-operator-accepts](only-what-the-operator-accepts.md): Whose catalogue is in the operator's folder.
 
 ## A volunteer's machine
 
@@ -186,6 +190,9 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [preloading](preloading.md): Having a model before its release.
 - [sharing-after-a-chat](sharing-after-a-chat.md): Going on sharing after `kestrel run`.
 - [out-of-descriptors](out-of-descriptors.md): A node that has no file descriptors for a while.
+- [export-replaces-no-model](export-replaces-no-model.md): An export replaces no model but its own.
+- [page-keeps-a-tree](page-keeps-a-tree.md): The chat page keeps a tree.
+- [what-a-name-means](what-a-name-means.md): What a name means.
 
 ## Engines
 
@@ -215,6 +222,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [pictures](pictures.md): Pictures.
 - [cheap-turns](cheap-turns.md): Cheap turns.
 - [sharing-a-gpu](sharing-a-gpu.md): Sharing a GPU, and keeping it from slowing a large model.
+- [a-turn-and-its-projector](a-turn-and-its-projector.md): A turn with a picture acquires the projector as it does any weights.
+- [checking-each-prompt](checking-each-prompt.md): Making sure that a prompt has all of its request.
 
 ## Measuring
 

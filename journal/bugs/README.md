@@ -18,6 +18,22 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [some-repairs-outlast-their-bound](some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle or slow donor, or a tracker that lies.
 - [tiny-donor-gets-no-trial](tiny-donor-gets-no-trial.md): In a full swarm, a donor with room for one slice gets no trial while a missing slice has no source.
 - [untrusted-surplus-blocks-repair](untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
+- [chats-through-a-thin-relay-starve-each-other](chats-through-a-thin-relay-starve-each-other.md): With the seed behind symmetric NAT, three dozen chats waste a thin tracker's link, and fail.
+- [choosy-donor-stalls-a-release-under-an-old-tracker](choosy-donor-stalls-a-release-under-an-old-tracker.md): Under a tracker of 56a64e4b, one donor with `--only` keeps another model's new version short of copies for ten minutes.
+- [crowd-shares-a-manifest-until-all-give-up](crowd-shares-a-manifest-until-all-give-up.md): A crowd shares a host's uplink for the manifest, until nearly all give up.
+- [crowd-stays-jammed-after-its-seed-restarts](crowd-stays-jammed-after-its-seed-restarts.md): After its seed is away for 20 s, a crowd stays jammed for minutes.
+- [many-small-slices-are-repaired-far-too-slowly](many-small-slices-are-repaired-far-too-slowly.md): A model of many small slices is repaired at a few hundred slices a second, however fast the links.
+- [moved-snapshot-loses-its-own-withdrawal](moved-snapshot-loses-its-own-withdrawal.md): `catch-up` drops a withdrawal and a ban that were signed in a very old snapshot, if that was then copied.
+- [new-donor-idles-among-many-models](new-donor-idles-among-many-models.md): Among 4,096 models, a new donor spends 90 s of CPU on manifests, and repairs next to nothing meanwhile.
+- [old-versions-swamp-the-seed-at-each-replacement](old-versions-swamp-the-seed-at-each-replacement.md): Old versions cost a seed gigabytes, and hold up chats at each replacement.
+- [outage-fills-new-donors-beside-old-ones](outage-fills-new-donors-beside-old-ones.md): A three-minute outage of the tracker fills upgraded donors with needless copies for good, if others still run 56a64e4b.
+- [private-chat-misses-a-donor-in-its-own-home](private-chat-misses-a-donor-in-its-own-home.md): With no tracker or seed, a private chat cannot reach a donor in its own home.
+- [punches-fill-a-small-routers-table](punches-fill-a-small-routers-table.md): One chat fills a small router's table, which cuts the household off and fails the next chat.
+- [retired-manifests-fill-a-donors-disk](retired-manifests-fill-a-donors-disk.md): In a swarm of many models, copies of the catalogue fill a donor's whole disk, whatever its limits.
+- [second-seed-lets-a-fileless-replacement-out](second-seed-lets-a-fileless-replacement-out.md): With a second seed, or after a restore, a replacement that nobody has ends all chats with the model.
+- [shared-slices-end-an-old-conversation](shared-slices-end-an-old-conversation.md): With no `discard`, a replaced version that shares slices with an older one can no longer be fetched.
+- [thin-uplinks-starve-their-own-chats](thin-uplinks-starve-their-own-chats.md): On a thin uplink, a chatter's uploads starve its own chat, beside an idle seed.
+- [upgrade-makes-a-full-cache-fail-chats](upgrade-makes-a-full-cache-fail-chats.md): After an upgrade from 56a64e4b, a chat can fail beside a model that nobody asked to keep.
 
 ## Inherent
 
@@ -1282,3 +1298,246 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [wrong-clock-stretches-retry-after](wrong-clock-stretches-retry-after.md): On a machine whose clock was behind, a two-second `Retry-After` shut the web server out for an hour.
 - [xhigh-effort-is-taken-for-max](xhigh-effort-is-taken-for-max.md): A request for `xhigh` reasoning got `max`, although the model has both.
 - [zero-limit-means-no-limit](zero-limit-means-no-limit.md): `config max-upload 0` lifted the limit, where its owner wanted no uploads.
+- [257th-model-freezes-older-members](257th-model-freezes-older-members.md): A 257th model made older members answer with replaced versions, and serve banned machines.
+- [abandoned-request-keeps-a-core-busy](abandoned-request-keeps-a-core-busy.md): A request with very many pictures kept a core busy long after its client had left.
+- [another-preset-changes-a-reply](another-preset-changes-a-reply.md): A preset that nobody used overrode `--context`, and changed the model's replies.
+- [api-key-is-readable-on-a-drive-without-permissions](api-key-is-readable-on-a-drive-without-permissions.md): On exFAT or a share, any user could read the API key.
+- [arrows-cannot-reach-an-imported-branch](arrows-cannot-reach-an-imported-branch.md): The arrows could not reach an imported branch.
+- [assistants-picture-is-shown-as-its-hash](assistants-picture-is-shown-as-its-hash.md): A picture in an assistant's item reached the model as its hash.
+- [background-pull-leaves-out-the-projector](background-pull-leaves-out-the-projector.md): A model that was pulled in the background could not see pictures offline.
+- [background-run-freezes-and-locks-the-folder](background-run-freezes-and-locks-the-folder.md): `kestrel run … &` froze after its reply, and locked the data folder.
+- [bmp-with-no-alpha-is-seen-as-white](bmp-with-no-alpha-is-seen-as-white.md): Some BMP files reached the model all white.
+- [call-in-closed-quotation-marks-is-made](call-in-closed-quotation-marks-is-made.md): A call that the model only quoted was made, even within closed quotation marks.
+- [calls-and-reasoning-come-as-content](calls-and-reasoning-come-as-content.md): A call or reasoning that a real token marked reached the client as the answer.
+- [catch-up-drops-a-replacement-for-a-republished-model](catch-up-drops-a-replacement-for-a-republished-model.md): `catch-up` undid a replacement, because the swarm had only published the old file again.
+- [catch-up-drops-a-version-that-the-swarm-staged-again](catch-up-drops-a-version-that-the-swarm-staged-again.md): `catch-up` cancelled a version that both sides had staged.
+- [changed-projector-keeps-the-version](changed-projector-keeps-the-version.md): Under `serve --file`, a replaced projector answered under the old version.
+- [chats-use-their-patience-in-turn](chats-use-their-patience-in-turn.md): With no source and a small cache, chats failed one after another.
+- [chmod-ends-a-served-file](chmod-ends-a-served-file.md): Under `serve --file`, `chmod` or a hard link failed every chat until a restart.
+- [chosen-model-stays-at-one-copy](chosen-model-stays-at-one-copy.md): A model that donors had chosen with `--only` stayed at one copy, beside their empty disks.
+- [clearing-an-old-result-clears-the-newest](clearing-an-old-result-clears-the-newest.md): `context_management` cleared the results that it was told to keep, if calls repeated an id.
+- [completed-code-runs-into-another-file](completed-code-runs-into-another-file.md): With StarCoder2 or CodeGemma, a code completion went on into an invented second file.
+- [completions-give-a-token-anothers-probability](completions-give-a-token-anothers-probability.md): `/v1/completions` listed part of a character with another token's probability.
+- [copied-site-address-cannot-be-joined](copied-site-address-cannot-be-joined.md): A swarm's address, as copied from the browser, was called a bad invite.
+- [copy-hangs-if-its-drive-stops-at-the-end](copy-hangs-if-its-drive-stops-at-the-end.md): `import --copy` hung if the file's drive stopped answering as the copy ended.
+- [crowd-behind-nat-chokes-a-slow-host](crowd-behind-nat-chokes-a-slow-host.md): A crowd behind NAT choked a slow host, and nearly every chat failed.
+- [cut-off-second-site-confirms-a-replaced-version](cut-off-second-site-confirms-a-replaced-version.md): A second seed let a cut-off tracker confirm a replaced version.
+- [demo-deletes-a-users-file](demo-deletes-a-users-file.md): A second `demo --dir` deleted what the user had put in the first one's folders.
+- [discard-deletes-a-version-that-the-advice-left-out](discard-deletes-a-version-that-the-advice-left-out.md): The advised `discard` deleted a model that the advice had left out.
+- [dismissal-in-a-restored-folder-is-undone](dismissal-in-a-restored-folder-is-undone.md): `catch-up` gave a dismissed publisher her right back.
+- [dismissed-publisher-goes-on-publishing](dismissed-publisher-goes-on-publishing.md): `invite alice --publishes ''` succeeded, and Alice then replaced a model.
+- [donor-without-its-drive-stores-and-counts-copies](donor-without-its-drive-stores-and-counts-copies.md): A donor whose drive was not mounted stored relayed slices in the bare mount point.
+- [donors-delete-every-copy-of-a-replaced-version](donors-delete-every-copy-of-a-replaced-version.md): Donors deleted every copy of a replaced version, and nothing said that its file was now the only one.
+- [dry-run-hides-a-batch-invites-leave-to-publish](dry-run-hides-a-batch-invites-leave-to-publish.md): `catch-up --dry-run` showed nothing of a thief's new publisher.
+- [earlier-discard-covers-a-version-retired-again](earlier-discard-covers-a-version-retired-again.md): An earlier discard kept a version that was retired again from being repaired.
+- [emptied-mirror-stays-empty-without-a-tracker](emptied-mirror-stays-empty-without-a-tracker.md): While no tracker answered, a mirror took none of its own model's lost copies.
+- [empty-schema-and-guessed-fields-are-ignored](empty-schema-and-guessed-fields-are-ignored.md): Settings of other servers were ignored if they were empty, or their names had "cache".
+- [enrol-present-lets-a-stranger-delete-real-copies](enrol-present-lets-a-stranger-delete-real-copies.md): `enrol --present` trusted a stranger unasked.
+- [enrolled-successor-has-no-public-invite](enrolled-successor-has-no-public-invite.md): A successor who was an enrolled donor could not offer the public invite.
+- [enrolled-swarm-repairs-nothing-without-a-tracker](enrolled-swarm-repairs-nothing-without-a-tracker.md): In an enrolled swarm, the roll call replaced no lost copy.
+- [enrolling-a-list-again-shuts-out-older-programs](enrolling-a-list-again-shuts-out-older-programs.md): Enrolling a list of 130 again made every later invite useless to older programs.
+- [export-overwrites-a-model-that-another-folder-serves](export-overwrites-a-model-that-another-folder-serves.md): `export` wrote over a model's only file, which another data folder was using.
+- [export-overwrites-a-moved-model-on-exfat](export-overwrites-a-moved-model-on-exfat.md): On exFAT through FUSE, `export` destroyed a moved model's only copy.
+- [export-replaces-a-new-model-at-a-published-path](export-replaces-a-new-model-at-a-published-path.md): `export` replaced another model, if this one had once been published from that path.
+- [export-to-a-new-folder-or-link-writes-elsewhere](export-to-a-new-folder-or-link-writes-elsewhere.md): `export` replaced a symbolic link, and took `new/` for a file's name.
+- [few-small-pictures-take-gigabytes](few-small-pictures-take-gigabytes.md): A dozen requests of 8 kB, each with one picture, made `serve` run out of memory.
+- [first-punch-blocks-the-one-that-would-work](first-punch-blocks-the-one-that-would-work.md): A new `run` behind a symmetric NAT could not use a birthday punch for its first 40 s.
+- [force-keeps-its-own-damaged-files](force-keeps-its-own-damaged-files.md): A donor that was forced during its check deleted sound last copies, and kept damaged files.
+- [force-overlooks-a-leaving-donors-copies](force-overlooks-a-leaving-donors-copies.md): `--force` deleted last copies, and kept slices that a leaving donor still had.
+- [force-overlooks-a-suspects-copies](force-overlooks-a-suspects-copies.md): `--force` deleted last copies, and kept slices that a donor with a little rot had too.
+- [force-with-a-frozen-tracker-gives-up-the-current-model](force-with-a-frozen-tracker-gives-up-the-current-model.md): With the tracker frozen, `--force` deleted the current model's only donated copies, and kept spare withdrawn ones.
+- [force-without-a-tracker-knows-no-other-donor](force-without-a-tracker-knows-no-other-donor.md): With no tracker, donors that were forced in turn lost a quarter of a model that fitted.
+- [forced-shrink-does-nothing-beside-the-uploader](forced-shrink-does-nothing-beside-the-uploader.md): After a chat, `config disk SIZE --force` succeeded and freed nothing.
+- [full-disk-lets-a-fileless-replacement-out](full-disk-lets-a-fileless-replacement-out.md): On a full disk, the seed announced a replacement that nobody had.
+- [garbled-count-lets-publish-pass-the-monthly-cap](garbled-count-lets-publish-pass-the-monthly-cap.md): With a garbled count, `publish URL` downloaded past the monthly cap.
+- [gemma-is-not-shown-its-words-beside-a-call](gemma-is-not-shown-its-words-beside-a-call.md): With Gemma 4's first template, the assistant's own words vanished from its prompt.
+- [gemma3n-cannot-see-in-a-swarm](gemma3n-cannot-see-in-a-swarm.md): Gemma 3n answered pictures from its files, but never from a swarm.
+- [going-back-leaves-the-operator-unable-to-sign](going-back-leaves-the-operator-unable-to-sign.md): An operator who went back to an older program by the guide could no longer sign.
+- [gpt-oss-is-not-shown-a-tools-parameters](gpt-oss-is-not-shown-a-tools-parameters.md): gpt-oss and Qwen3-Coder were not shown much of a tool's parameters.
+- [gpu-is-used-unchecked](gpu-is-used-unchecked.md): A GPU was used by default, although its guard against absent experts had never been checked on it.
+- [hard-linked-backup-locks-publishers-out](hard-linked-backup-locks-publishers-out.md): A backup with hard links made `host` refuse every publisher.
+- [jina-code-embedder-cannot-be-published](jina-code-embedder-cannot-be-published.md): Jina's embedder for code ran from a file, but could not be published.
+- [join-beyond-the-limit-of-bans-cannot-be-signed](join-beyond-the-limit-of-bans-cannot-be-signed.md): A join with over 1,024 bans could not be signed.
+- [keep-release-takes-the-release-back](keep-release-takes-the-release-back.md): `catch-up --keep-release` succeeded, and took the release back.
+- [kept-model-cannot-see-offline-after-a-replacement](kept-model-cannot-see-offline-after-a-replacement.md): A kept model lost its sight offline once the operator published a new version.
+- [kept-model-goes-with-an-imported-file](kept-model-goes-with-an-imported-file.md): A model that `list` called kept went with an imported file.
+- [kept-model-stops-seeing-offline](kept-model-stops-seeing-offline.md): After a replacement, pictures failed offline although the kept model and projector were complete.
+- [kept-reasoning-is-refused](kept-reasoning-is-refused.md): A client that asked to keep earlier reasoning got 400.
+- [killed-catch-up-blocks-the-answer-to-a-theft](killed-catch-up-blocks-the-answer-to-a-theft.md): After a killed `catch-up`, `rotate-key --stolen` refused for good.
+- [killed-export-hangs-every-later-chat](killed-export-hangs-every-later-chat.md): After a killed export, a drive that did not answer hung every later command.
+- [killed-follow-makes-a-thiefs-model-genuine](killed-follow-makes-a-thiefs-model-genuine.md): After `host` was killed while following a thief, `rotate-key --stolen` signed the thief's model as genuine.
+- [killed-release-locks-publishers-out](killed-release-locks-publishers-out.md): After one killed command, `host` refused every publisher as if it had been restored.
+- [korean-words-lose-their-vowels-in-embeddings](korean-words-lose-their-vowels-in-embeddings.md): Unrelated Korean words got the very same embedding.
+- [lack-of-descriptors-opens-the-own-network](lack-of-descriptors-opens-the-own-network.md): A node that was short of descriptors sent a web request into its own network.
+- [last-release-destroys-a-donors-key-on-exfat](last-release-destroys-a-donors-key-on-exfat.md): One start of the previous release destroyed a donor's identity on exFAT.
+- [last-release-evicts-a-kept-model](last-release-evicts-a-kept-model.md): One chat with the previous release evicted a kept model.
+- [late-drive-is-filled-beyond-the-cap](late-drive-is-filled-beyond-the-cap.md): A drive that was mounted just after the donor started was filled beyond `disk`.
+- [late-stolen-keeps-the-thiefs-revocations](late-stolen-keeps-the-thiefs-revocations.md): A theft that was answered after a week left the thief's revocations in force.
+- [late-witness-is-taken-for-silent](late-witness-is-taken-for-silent.md): A witness that was only late was not asked again for a minute.
+- [later-tool-replaces-its-namesake](later-tool-replaces-its-namesake.md): Of two different tools with one name, the first was dropped in silence.
+- [leave-removes-the-link-to-the-donated-drive](leave-removes-the-link-to-the-donated-drive.md): `leave` deleted the owner's link to a drive, so the next donation filled the wrong disk.
+- [leave-takes-a-sample-for-a-whole-import](leave-takes-a-sample-for-a-whole-import.md): `leave` thanked a donor whose imported file had a web model's only sound copy.
+- [llamas-other-forms-of-a-call-fail](llamas-other-forms-of-a-call-fail.md): A reply that was nothing but one of Llama's usual calls failed.
+- [lone-tracker-confirms-when-donors-wake-beyond-the-cut](lone-tracker-confirms-when-donors-wake-beyond-the-cut.md): A lone tracker confirmed a replaced version when donors woke beyond a cut.
+- [long-enrolment-hides-donors-from-older-members](long-enrolment-hides-donors-from-older-members.md): After a list of 257 was enrolled, older members could fetch from none of those donors.
+- [long-lists-of-unwanted-models-stall-the-tracker](long-lists-of-unwanted-models-stall-the-tracker.md): One network's lists of unwanted models slowed the tracker for everybody.
+- [long-prompt-aborts-a-model-with-a-table-of-positions](long-prompt-aborts-a-model-with-a-table-of-positions.md): Under a large `--context`, a long prompt aborted llama.cpp with StarCoder or GPT-2.
+- [long-text-is-embedded-by-its-end-alone](long-text-is-embedded-by-its-end-alone.md): Some embedders read only the last part of a long text.
+- [lossy-webp-is-seen-in-other-colours](lossy-webp-is-seen-in-other-colours.md): A lossy WebP reached the model washed out.
+- [lost-library-strands-a-kept-model](lost-library-strands-a-kept-model.md): With its library lost, a kept model could be neither used nor deleted.
+- [made-up-donors-fill-a-donors-memory](made-up-donors-fill-a-donors-memory.md): While no tracker answered, one network made a donor grow to 750 MB.
+- [manifests-pass-max-download](manifests-pass-max-download.md): A new donor downloaded manifests at ten times its `max-download`.
+- [markdown-still-changes-numbers](markdown-still-changes-numbers.md): Markdown changed numbers and formulas.
+- [mended-web-server-is-not-asked-in-time](mended-web-server-is-not-asked-in-time.md): A chat failed although its web server had been fixed before it began.
+- [message-sent-again-loses-its-picture](message-sent-again-loses-its-picture.md): In a terminal, a question that was sent again was answered without its picture.
+- [minimax-may-not-mention-its-list-of-tools](minimax-may-not-mention-its-list-of-tools.md): With MiniMax M2, a reply failed if it spelled `<tools>` or `</tool>`.
+- [minimax-reply-loses-its-root-element](minimax-reply-loses-its-root-element.md): With MiniMax M2, an XML answer lost its root element `<response>`.
+- [misread-key-is-overwritten](misread-key-is-overwritten.md): One misreading of a donor's key destroyed it.
+- [missing-projector-sends-a-picture-to-a-blind-version](missing-projector-sends-a-picture-to-a-blind-version.md): With its projector out of reach, a picture went to a replaced version that cannot see.
+- [mistral-is-not-shown-its-tools](mistral-is-not-shown-its-tools.md): Mistral's newest models were not shown their tools until a user had spoken.
+- [model-of-many-parts-stops-older-donors](model-of-many-parts-stops-older-donors.md): One model of 1,025 parts stopped older donors from repairing any model.
+- [no-reasoning-is-refused-by-a-model-that-always-reasons](no-reasoning-is-refused-by-a-model-that-always-reasons.md): Turning reasoning off was a 400 with Qwen3.8 Max.
+- [offline-invite-dials-donors](offline-invite-dials-donors.md): `kestrel invite` dialled donors although the machine was offline or paused.
+- [old-conversation-cannot-see-pictures](old-conversation-cannot-see-pictures.md): A conversation of words could never see once its model was replaced.
+- [older-engine-hides-the-releases-pictures](older-engine-hides-the-releases-pictures.md): After an upgrade to a release, pictures failed for whoever had installed the engine.
+- [one-busy-file-keeps-a-donor-uncounted](one-busy-file-keeps-a-donor-uncounted.md): One file whose reading timed out kept all of a donor's sound files from counting.
+- [one-enrolment-trusts-a-whole-batch-again](one-enrolment-trusts-a-whole-batch-again.md): Enrolling one donor in a restored folder made 300 unenrolled donors trusted again.
+- [one-picture-holds-up-every-chat](one-picture-holds-up-every-chat.md): One photo held up every other chat with the model until it was encoded.
+- [one-slow-taker-holds-up-a-leave](one-slow-taker-holds-up-a-leave.md): One slow taker of a retired version held up a `leave`.
+- [only-donor-keeps-other-models](only-donor-keeps-other-models.md): A donor with `--only` filled up with models that its owner had left out.
+- [only-leaves-out-a-models-projector](only-leaves-out-a-models-projector.md): `donate --only MODEL` kept none of its projector.
+- [operators-page-stays-green](operators-page-stays-green.md): The operator's page stayed green beside a frozen host, and with every slice at risk.
+- [other-command-withdraws-a-new-models-projector](other-command-withdraws-a-new-models-projector.md): A model was published blind if another command ended while it was being read.
+- [other-file-keeps-the-version](other-file-keeps-the-version.md): Under `serve --file`, other weights of the same size and time answered under the old version.
+- [overwritten-file-changes-a-reply](overwritten-file-changes-a-reply.md): Under `serve --file`, a reply went on with other weights if its file was overwritten.
+- [padded-catalogue-blocks-the-answer-to-a-theft](padded-catalogue-blocks-the-answer-to-a-theft.md): A thief who padded the catalogue kept the swarm.
+- [page-edit-box-loses-its-text](page-edit-box-loses-its-text.md): The Edit box lost its text and its cursor.
+- [page-import-loses-and-splices](page-import-loses-and-splices.md): Import left out newer replies, spliced two histories into one, and reported what it had not done.
+- [page-remove-deletes-an-unseen-version](page-remove-deletes-an-unseen-version.md): Remove deleted a kept version that the page had never shown.
+- [page-retry-destroys-a-reply](page-retry-destroys-a-reply.md): Retry on the last turn destroyed a finished reply.
+- [page-search-is-wrong](page-search-is-wrong.md): The page's search looked in pictures and in hidden attempts.
+- [page-stores-attachments-again](page-stores-attachments-again.md): Each edit stored all attachments again.
+- [passing-misread-deletes-a-kept-model](passing-misread-deletes-a-kept-model.md): One passing misread deleted part of a kept model for good.
+- [paused-node-repeats-what-it-had-given-up](paused-node-repeats-what-it-had-given-up.md): A paused node sent TCP data for most of a minute.
+- [picture-turn-does-not-repeat-offline](picture-turn-does-not-repeat-offline.md): A turn with a picture worked, but failed offline after a restart.
+- [picture-waits-out-anothers-patience](picture-waits-out-anothers-patience.md): A request with a picture hung far beyond its patience while a terminal waited for the projector.
+- [power-cut-makes-a-donor-leave-after-all](power-cut-makes-a-donor-leave-after-all.md): After a power cut, a donor whose owner had chosen to stay deleted all its copies.
+- [preset-conversation-changes-model](preset-conversation-changes-model.md): A conversation through a preset silently went on with another model.
+- [preset-is-dropped-for-a-tagged-model](preset-is-dropped-for-a-tagged-model.md): A preset was silently ignored when the model's name had a tag.
+- [preset-overrules-the-context-flag](preset-overrules-the-context-flag.md): One preset's context overruled `--context` for every chat with its model.
+- [preset-sets-the-context-of-another-model](preset-sets-the-context-of-another-model.md): A preset for `m` set the context of the other model `m:big`.
+- [preset-yields-to-a-model-in-silence](preset-yields-to-a-model-in-silence.md): A preset was silently ignored once the swarm had a model of its name.
+- [private-machine-preloads-and-shows-its-chats](private-machine-preloads-and-shows-its-chats.md): A private machine's `preload` showed a stranger's server which experts its chats had used.
+- [private-publisher-breaks-its-model](private-publisher-breaks-its-model.md): A publisher's private machine left her model with no source.
+- [private-publisher-replaces-a-model-with-nothing](private-publisher-replaces-a-model-with-nothing.md): A publisher who had once chatted in private replaced a model with one that nobody could fetch.
+- [publish-counts-room-that-donors-keep-for-other-models](publish-counts-room-that-donors-keep-for-other-models.md): `publish` gave no warning when all the free room was on donors that left the new model out.
+- [publish-gives-up-on-a-short-503-outage](publish-gives-up-on-a-short-503-outage.md): `publish URL` gave up after two minutes of an outage that was answered with 503.
+- [publish-withdraws-an-old-conversations-projector](publish-withdraws-an-old-conversations-projector.md): Publishing any model ended old conversations that had a picture.
+- [publisher-is-locked-out-after-a-move](publisher-is-locked-out-after-a-move.md): After a move, a publisher was told "no tracker answers".
+- [publisher-withdraws-another-models-projector](publisher-withdraws-another-models-projector.md): A publisher of `seer-*` could blind the operator's `seer`.
+- [publishers-changes-make-the-seed-forget-a-version](publishers-changes-make-the-seed-forget-a-version.md): A publisher's 256 replacements made the seed drop the operator's replaced version.
+- [publishers-engine-name-fills-the-catalogue](publishers-engine-name-fills-the-catalogue.md): One staged manifest from a publisher kept older nodes from hearing of any ban.
+- [publishers-facts-make-pull-keep-another-model](publishers-facts-make-pull-keep-another-model.md): `pull --all` of a publisher's small model also kept any model that she named.
+- [publishers-fix-cancels-the-staged-version](publishers-fix-cancels-the-staged-version.md): A publisher's `publish` silently cancelled the staged version.
+- [publishers-manifest-makes-every-donor-a-suspect](publishers-manifest-makes-every-donor-a-suspect.md): One staged manifest from a publisher stopped the repair of every model.
+- [pull-after-staging-gets-the-earlier-version](pull-after-staging-gets-the-earlier-version.md): A pull just after `publish --staged` got the earlier staged version.
+- [pull-never-fails-beside-chats](pull-never-fails-beside-chats.md): A pull that had no holder hung for as long as the machine chatted, and slowed those chats.
+- [python-call-loses-its-line-breaks](python-call-loses-its-line-breaks.md): With LFM2.5, a tool got a text that the model never wrote.
+- [ranked-document-writes-control-tokens](ranked-document-writes-control-tokens.md): A document that was being reranked could end the model's turn and write the next.
+- [removed-successors-catch-up-damages-its-catalogue](removed-successors-catch-up-damages-its-catalogue.md): `catch-up` on a removed successor's server saved a catalogue that nothing could read.
+- [removing-a-successor-discards-their-models](removing-a-successor-discards-their-models.md): Ending a takeover let donors delete the last copies of what the successor had published.
+- [removing-a-successor-from-an-older-backup-does-nothing](removing-a-successor-from-an-older-backup-does-nothing.md): `successor --remove` ended nothing in a backup from before the appointment.
+- [repair-crawls-behind-a-model-that-nobody-takes](repair-crawls-behind-a-model-that-nobody-takes.md): A repair took minutes if another model had nobody to take it.
+- [repairs-make-forced-donors-lose-a-retired-version](repairs-make-forced-donors-lose-a-retired-version.md): Forced donors kept slices that the seed had, and lost three quarters of a withdrawn model.
+- [replaced-conversation-cannot-see](replaced-conversation-cannot-see.md): After a replacement, a conversation's first picture failed with "unknown model".
+- [replaced-version-answers-after-an-outage](replaced-version-answers-after-an-outage.md): For some seconds after the host returned, a replaced version answered as if it were current.
+- [replacement-leaves-new-donors-idle-for-good](replacement-leaves-new-donors-idle-for-good.md): A replacement just after a new donor's first slice left that donor idle for good.
+- [reranker-is-refused-for-its-chat-template](reranker-is-refused-for-its-chat-template.md): A reranker was refused because of a chat template that it never uses.
+- [restarted-second-site-confirms-a-replaced-version](restarted-second-site-confirms-a-replaced-version.md): A cut-off second site confirmed a replaced version after its tracker restarted.
+- [restarting-tracker-stops-all-repair](restarting-tracker-stops-all-repair.md): A tracker that restarted every 20 s stopped all repair, where a dead one did not.
+- [restore-advice-blinds-a-model](restore-advice-blinds-a-model.md): After a restore, the advised command replaced a model with one that could not see.
+- [restore-brings-back-an-old-licence](restore-brings-back-an-old-licence.md): After a restore, a model that was published again got the licence that the operator had corrected.
+- [restored-folder-lets-a-chat-evict-a-kept-model](restored-folder-lets-a-chat-evict-a-kept-model.md): With the weights on their own drive, restoring the data folder let a chat evict a kept model.
+- [restored-server-confirms-when-the-claimants-time-out](restored-server-confirms-when-the-claimants-time-out.md): A restored server confirmed a replaced version once the donors with the newer catalogue had timed out.
+- [restored-server-confirms-while-the-catalogue-arrives](restored-server-confirms-while-the-catalogue-arrives.md): A restored server confirmed a replaced version while its donors were still sending the newer catalogue.
+- [restored-server-never-hears-from-later-invites](restored-server-never-hears-from-later-invites.md): A restored server cut off the donors who brought the newer catalogue, and confirmed a replaced version.
+- [result-has-its-long-numbers-rounded](result-has-its-long-numbers-rounded.md): A long id in a tool's result reached the model as another number.
+- [result-loses-text-that-begins-with-data](result-loses-text-that-begins-with-data.md): A tool's result lost any text that began with "data:", and any member named `signature`.
+- [resumed-publish-signs-the-file-of-an-old-redirect](resumed-publish-signs-the-file-of-an-old-redirect.md): A resumed `publish` signed a file that its address no longer led to.
+- [retry-in-a-full-browser-destroys-the-stored-reply](retry-in-a-full-browser-destroys-the-stored-reply.md): Retry in a full browser still destroyed the stored reply.
+- [revoked-publisher-erases-her-revocation](revoked-publisher-erases-her-revocation.md): After a rollback, a revoked publisher erased her revocation, a ban and a withdrawal.
+- [revoked-publisher-vouches-for-a-rolled-back-server](revoked-publisher-vouches-for-a-rolled-back-server.md): A revoked publisher's own donors vouched for a rolled-back server.
+- [rm-calls-a-former-swarms-kept-model-unknown](rm-calls-a-former-swarms-kept-model-unknown.md): A chat said to `rm` a kept model, and `rm` said that it was unknown.
+- [rm-cannot-delete-a-version-staged-again](rm-cannot-delete-a-version-staged-again.md): No `rm` deleted a kept version that the operator had staged again.
+- [roll-call-gives-proofs-past-the-ration](roll-call-gives-proofs-past-the-ration.md): Any member got thirty times its ration of proofs through the roll call.
+- [roots-service-cannot-see-pictures](roots-service-cannot-see-pictures.md): In a service that ran as root, every picture failed.
+- [run-link-forgets-wider-quiet-hours](run-link-forgets-wider-quiet-hours.md): `run LINK` did not save quiet hours that were stricter than the saved ones.
+- [second-except-undoes-the-first](second-except-undoes-the-first.md): `--except a --except b` had a donor copy and serve `a`.
+- [second-pull-is-refused-although-both-fit](second-pull-is-refused-although-both-fit.md): A second pull was now and then refused, although both fitted.
+- [second-restore-of-an-old-backup-is-not-followed](second-restore-of-an-old-backup-is-not-followed.md): A server that had ever moved could not catch up from a backup that was over 256 changes old.
+- [second-seed-locks-publishers-out](second-seed-locks-publishers-out.md): With a second seed, publishers were refused, or their change looked like a theft.
+- [second-upgrade-does-not-keep-a-saved-model](second-upgrade-does-not-keep-a-saved-model.md): After going back and upgrading again, a saved model was not kept.
+- [seed-with-a-new-key-stays-unlisted-after-catch-up](seed-with-a-new-key-stays-unlisted-after-catch-up.md): After `catch-up`, a seed that had lost its key served nothing.
+- [seeing-model-is-blinded-in-silence](seeing-model-is-blinded-in-silence.md): A model that sees answered blind, with status 200, if the library for pictures was missing.
+- [serve-donates-against-the-saved-choice](serve-donates-against-the-saved-choice.md): A `serve` that began to donate ignored the saved `only`, `except` and `mirror`.
+- [serve-file-ignores-presets](serve-file-ignores-presets.md): `serve --file` silently ignored presets.
+- [serve-file-overstates-an-embedders-context](serve-file-overstates-an-embedders-context.md): `serve --file` said that an embedder reads 8,192 tokens, and cut texts at 512.
+- [serve-without-descriptors-does-not-stop](serve-without-descriptors-does-not-stop.md): `serve` ignored SIGTERM for minutes while it had no file descriptors.
+- [server-that-moves-to-its-spare-confirms-nothing](server-that-moves-to-its-spare-confirms-nothing.md): A server that moved to its spare machine confirmed nothing.
+- [share-page-tells-friends-to-run-the-projector](share-page-tells-friends-to-run-the-projector.md): The command on a share's page failed for every model that sees pictures.
+- [short-stall-makes-publish-say-the-file-changed](short-stall-makes-publish-say-the-file-changed.md): After a short stall, `publish URL` said that an unchanged file had changed.
+- [short-stall-moves-web-chats-to-a-broken-address](short-stall-moves-web-chats-to-a-broken-address.md): After a web server had stalled for 8 s, chats failed at its other, broken address.
+- [slow-disk-lets-traffic-pass-the-monthly-cap](slow-disk-lets-traffic-pass-the-monthly-cap.md): A donor whose disk was slow to sync went on past its monthly cap.
+- [slow-tracker-holds-up-every-ban](slow-tracker-holds-up-every-ban.md): A second tracker on a crawling link held up a ban for over a minute.
+- [small-cache-cannot-show-a-picture](small-cache-cannot-show-a-picture.md): In a small cache, a picture failed with "no room on this disk".
+- [small-cache-fails-every-picture](small-cache-fails-every-picture.md): A cache above the stated minimum failed every picture, and blamed the disk.
+- [small-cache-is-accepted-beside-an-unfinished-pull](small-cache-is-accepted-beside-an-unfinished-pull.md): After a cancelled pull, a small `cache` was accepted, and then no chat worked.
+- [small-request-takes-gigabytes](small-request-takes-gigabytes.md): One request of 1 MB made `serve` run out of memory.
+- [spare-copies-of-a-chosen-model-block-a-repair](spare-copies-of-a-chosen-model-block-a-repair.md): A repair never came, because spare copies of a model that others had chosen would not make way.
+- [staged-pull-leaves-out-the-projector](staged-pull-leaves-out-the-projector.md): `pull --all` of a staged version fetched no projector.
+- [staged-version-waits-for-a-model-that-nobody-takes](staged-version-waits-for-a-model-that-nobody-takes.md): No staged version got a copy while too few donors wanted some other model.
+- [stale-successor-confirms-a-withdrawn-model](stale-successor-confirms-a-withdrawn-model.md): A successor with two of five enrolled donors served a withdrawn model as confirmed.
+- [stalled-questions-hold-up-a-leave](stalled-questions-hold-up-a-leave.md): One member that read no answers held up a trusted donor's `leave`.
+- [status-never-asks-to-discard-a-superseded-version](status-never-asks-to-discard-a-superseded-version.md): A superseded staged version, or a thief's model, filled the donors, and nothing asked for `discard`.
+- [stolen-goes-back-beyond-the-backup](stolen-goes-back-beyond-the-backup.md): `rotate-key --stolen` undid changes that were in the backup, and had been accepted.
+- [stolen-in-a-backup-brings-back-a-removed-successor](stolen-in-a-backup-brings-back-a-removed-successor.md): `rotate-key --stolen` in a backup appointed a removed successor again.
+- [stolen-keeps-a-thiefs-batch-invites](stolen-keeps-a-thiefs-batch-invites.md): Donors that a thief had enrolled stayed trusted after `rotate-key --stolen`.
+- [stolen-keeps-the-thiefs-cancellation](stolen-keeps-the-thiefs-cancellation.md): `rotate-key --stolen` did not bring back a staged version that the thief had cancelled.
+- [stolen-keeps-what-the-thiefs-publisher-published](stolen-keeps-what-the-thiefs-publisher-published.md): After `rotate-key --stolen`, the model of the thief's publisher answered as the operator's.
+- [stolen-undoes-what-the-operator-did-again](stolen-undoes-what-the-operator-did-again.md): `rotate-key --stolen` undid what the operator had signed in that very folder.
+- [stopped-publish-blinds-the-released-model](stopped-publish-blinds-the-released-model.md): A `publish --mmproj` that failed left the released model unable to see.
+- [stopped-reply-drops-weights-that-memory-has](stopped-reply-drops-weights-that-memory-has.md): After rot and one stopped reply, a loaded model stopped answering offline.
+- [stopped-spare-seed-leaves-the-swarm-unconfirmed](stopped-spare-seed-leaves-the-swarm-unconfirmed.md): With a spare seed and one donor off, a healthy server confirmed nothing.
+- [stopped-withdraw-is-signed-later](stopped-withdraw-is-signed-later.md): A `discard` or `withdraw` that was stopped with Ctrl-C was signed later all the same.
+- [stopping-a-retry-loses-the-words-read](stopping-a-retry-loses-the-words-read.md): Stopping a Retry lost the words that had been read.
+- [successors-key-is-readable-on-exfat](successors-key-is-readable-on-exfat.md): On exFAT, any user of a successor's machine could take the swarm over.
+- [suspended-command-stops-the-seed](suspended-command-stops-the-seed.md): Beside a suspended command, a starting seed served nothing.
+- [suspended-release-undoes-a-withdrawal](suspended-release-undoes-a-withdrawal.md): A suspended `release --when-ready` offered a name that had since been withdrawn.
+- [swarm-runs-from-a-drive-that-anyone-can-read](swarm-runs-from-a-drive-that-anyone-can-read.md): On exFAT, `rotate-key --stolen` wrote the new key where every user could read it.
+- [tagged-model-that-sees-has-no-bare-name](tagged-model-that-sees-has-no-bare-name.md): `run NAME` failed for a tagged model that sees, and offered its projector.
+- [takeover-confirms-a-withdrawn-model-if-the-tracker-starts-first](takeover-confirms-a-withdrawn-model-if-the-tracker-starts-first.md): A forced takeover confirmed a withdrawn model if its tracker started before its seed.
+- [takeover-leaves-a-second-root-key-on-the-server](takeover-leaves-a-second-root-key-on-the-server.md): After a takeover, a copy of the root key stayed on the server.
+- [takeover-passes-over-slow-donors](takeover-passes-over-slow-donors.md): A takeover passed over the donors that had the newest catalogue if their links were slow.
+- [takeover-that-missed-a-theft-cannot-catch-up](takeover-that-missed-a-theft-cannot-catch-up.md): A successor who had missed a `rotate-key --stolen` could not catch up.
+- [theft-cannot-be-answered-over-a-thin-link](theft-cannot-be-answered-over-a-thin-link.md): The answer to a theft never reached a remote tracker over a thin link.
+- [three-lost-announcements-bill-lan-traffic](three-lost-announcements-bill-lan-traffic.md): After three lost announcements, a pull over the LAN used up the monthly cap.
+- [turned-picture-is-seen-upside-down](turned-picture-is-seen-upside-down.md): A picture that viewers turn upright reached the model sideways or upside down.
+- [unchecked-disk-talks-a-donor-out-of-last-copies](unchecked-disk-talks-a-donor-out-of-last-copies.md): A donor that was still checking its disk vouched for damaged files, so a forced donor deleted the last sound copies.
+- [unenrolled-donor-goes-on-counting-after-a-restore](unenrolled-donor-goes-on-counting-after-a-restore.md): After a restore, `enrol --remove bob` succeeded, and Bob's copies still counted.
+- [unfinished-lists-fill-a-donors-memory](unfinished-lists-fill-a-donors-memory.md): Twenty unfinished visits made a donor grow by 160 MB.
+- [unjoined-serve-has-no-health](unjoined-serve-has-no-health.md): A `serve` that had not joined answered 404 for `/healthz` and `/metrics`.
+- [unknown-reasoning-passes-for-the-answer](unknown-reasoning-passes-for-the-answer.md): With Apertus's markup, the reasoning was glued to the answer.
+- [untagged-name-waits-for-a-tracker](untagged-name-waits-for-a-tracker.md): With the host down, `run NAME` waited a minute for a model that was on the disk.
+- [unwanted-model-stops-every-spare-copy](unwanted-model-stops-every-spare-copy.md): One model that no donor took kept every other at exactly three copies.
+- [upgrade-leaves-a-key-readable-on-exfat](upgrade-leaves-a-key-readable-on-exfat.md): After the upgrade, a donor's key on exFAT was still readable by every user.
+- [upgrade-moves-the-trackers-key-out-of-its-folder](upgrade-moves-the-trackers-key-out-of-its-folder.md): A fix moved the only copy of a tracker's and a seed's key out of the data folder.
+- [upgrade-offers-an-old-private-chats-weights](upgrade-offers-an-old-private-chats-weights.md): After an upgrade from 55b2be3, any member could confirm the prompt of a private chat.
+- [upgrade-takes-the-spare-for-the-operators-seed](upgrade-takes-the-spare-for-the-operators-seed.md): After the upgrade, a spare was taken for the operator's seed.
+- [verbosity-drops-a-presets-system-prompt](verbosity-drops-a-presets-system-prompt.md): A request with `verbosity` was answered without its preset's system prompt.
+- [vim-plug-in-is-refused](vim-plug-in-is-refused.md): llama.vim got no completions once it had gathered any context.
+- [wait-breaks-anthropics-structured-stream](wait-breaks-anthropics-structured-stream.md): After a wait of ten seconds, Anthropic's packages threw on a streamed reply that had a schema.
+- [waiting-donate-holds-every-new-chat](waiting-donate-holds-every-new-chat.md): While `donate` waited beside `serve`, one long reply held up every new chat.
+- [waiting-replacement-blocks-a-publishers-repeat](waiting-replacement-blocks-a-publishers-repeat.md): While a replacement waited, a publisher's repeated `publish` hung for a minute.
+- [waiting-serve-stays-unjoined-behind-the-uploader](waiting-serve-stays-unjoined-behind-the-uploader.md): A waiting `serve` said "has not joined" for ten minutes after `run LINK`.
+- [withdrawn-consent-still-uploads](withdrawn-consent-still-uploads.md): After `config keep-sharing 0`, an open chat still left an uploader behind.
+- [withdrawn-model-is-never-repaired](withdrawn-model-is-never-repaired.md): Two polite leaves and one dead disk ended a withdrawn model, beside empty donors.

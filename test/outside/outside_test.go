@@ -71,8 +71,13 @@ func (s script) command() []string {
 }
 
 // TestOpenBugs runs the scripts in open.txt, each of which must still show its bug.
-func TestOpenBugs(t *testing.T) {
-	forEach(t, "open.txt", func(t *testing.T, s script, err error) {
+func TestOpenBugs(t *testing.T) { expectToShow(t, "open.txt") }
+
+// TestOpenCrowds does so for those in crowds.txt, which need the whole machine for minutes each.
+func TestOpenCrowds(t *testing.T) { expectToShow(t, "crowds.txt") }
+
+func expectToShow(t *testing.T, list string) {
+	forEach(t, list, func(t *testing.T, s script, err error) {
 		if s.symptom == "" {
 			t.Fatal("its line names no symptom")
 		}

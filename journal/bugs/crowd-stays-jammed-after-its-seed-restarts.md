@@ -1,0 +1,25 @@
+# After its seed is away for 20 s, a crowd stays jammed for minutes
+
+**Open.**
+
+**Found by** an outside test at the system's limits.
+
+**Class.** Broken promise. No chat failed or was wrong.
+
+**Promise.** A10, traffic "is not all funnelled through the tracker"; A7, "within seconds". A11 lets a restart cost time, but this cost outlasts the fault many times over.
+
+**Trigger.** An ordinary fault. 120 first chats, 108 behind NAT, at an operator whose tracker and seed share 8 Mbit/s. The seed is killed, and started 20 s later.
+
+**How it shows.** 2 of 2. Two minutes after the seed's return no chat was answered. The uplink was full, and nearly half was relayed. With 100 chatters on 10 Mbit/s all ended after about 101 s, against 45. The tracker grew from 41 to 320 MB. 56a64e4b also answers none.
+
+**Control.** With no restart all 120 are answered within 87 s, and 16 MB are relayed instead of 74.
+
+**Cause.** As in limits/crowd-behind-nat-chokes-a-slow-host. The outage makes every chat stuck, so `dialCandidates` (schedule/search.go) opens circuits to other chatters. These take the seed's share of the uplink, which keeps the chats stuck (read).
+
+**Suggested fix.** Open circuits only to holders of missing chunks, few at a time. Drop them when a direct source returns. Let the seed's chunks go before relayed ones.
+
+**Elsewhere.** A frozen seed, and `host`.
+
+**Fixed in part.** With [circuits rationed](crowd-behind-nat-chokes-a-slow-host.md) 13 MB are relayed, where it was 74. No chat was answered within 160 s all the same, on three cores that were shared.
+
+**Test.** The script of this name in `test/outside/open` is expected to fail.
