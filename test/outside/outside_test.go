@@ -29,7 +29,7 @@ const (
 )
 
 // earlierCommits are the builds that some scripts upgrade from. Each is given to them as KESTREL_ and its name in capitals.
-var earlierCommits = []string{"cb4b95a", "55b2be3", "9144a3cb", "82c33128", "56a64e4b"}
+var earlierCommits = []string{"cb4b95a", "55b2be3", "9144a3cb", "82c33128", "56a64e4b", "ed313c81"}
 
 var (
 	errShows = errors.New("the bug shows")

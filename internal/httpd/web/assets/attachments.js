@@ -67,7 +67,8 @@ function decode(data) {
   } catch {
     throw new Error("It is not text in UTF-8 or UTF-16. Only such files and pictures can be attached.");
   }
-  if (text.includes("\0") || text.startsWith("%PDF-")) throw new Error("Only text files and pictures can be attached, and no PDFs.");
+  if (text.startsWith("%PDF-")) throw new Error("Only text files and pictures can be attached, and no PDFs.");
+  if (text.includes("\0")) throw new Error("It is not text, or it is UTF-16 with no mark at its start. Save it as UTF-8.");
   return text;
 }
 
