@@ -34,6 +34,8 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [shared-slices-end-an-old-conversation](shared-slices-end-an-old-conversation.md): With no `discard`, a replaced version that shares slices with an older one can no longer be fetched.
 - [thin-uplinks-starve-their-own-chats](thin-uplinks-starve-their-own-chats.md): On a thin uplink, a chatter's uploads starve its own chat, beside an idle seed.
 - [upgrade-makes-a-full-cache-fail-chats](upgrade-makes-a-full-cache-fail-chats.md): After an upgrade from 56a64e4b, a chat can fail beside a model that nobody asked to keep.
+- [page-has-dead-ends](page-has-dead-ends.md): The volunteer's page has dead ends, and some lines that are out of date.
+- [tab-from-before-the-upgrade-exports-no-attachments](tab-from-before-the-upgrade-exports-no-attachments.md): A tab from before the upgrade exports a file that lacks attachments.
 
 ## Inherent
 
@@ -1541,3 +1543,5 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [waiting-serve-stays-unjoined-behind-the-uploader](waiting-serve-stays-unjoined-behind-the-uploader.md): A waiting `serve` said "has not joined" for ten minutes after `run LINK`.
 - [withdrawn-consent-still-uploads](withdrawn-consent-still-uploads.md): After `config keep-sharing 0`, an open chat still left an uploader behind.
 - [withdrawn-model-is-never-repaired](withdrawn-model-is-never-repaired.md): Two polite leaves and one dead disk ended a withdrawn model, beside empty donors.
+- [pull-keeps-the-model-that-a-preset-hides](pull-keeps-the-model-that-a-preset-hides.md): `pull` and `export` took the model that a preset hides from `run`.
+- [trained-reranker-ranks-at-random](trained-reranker-ranks-at-random.md): The best-known small reranker put unrelated texts first.

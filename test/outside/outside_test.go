@@ -52,7 +52,7 @@ type script struct {
 
 func parseScript(line string) script {
 	line, byChance := strings.CutSuffix(strings.TrimSpace(line), "# shows by chance")
-	line, alone := strings.CutSuffix(line, "# runs alone")
+	line, alone := strings.CutSuffix(strings.TrimSpace(line), "# runs alone")
 	command, symptom, _ := strings.Cut(line, "|")
 	words := strings.Fields(command)
 	return script{name: words[0], flags: words[1:], symptom: strings.TrimSpace(symptom), showsByChance: byChance, runsAlone: alone}
@@ -73,8 +73,8 @@ func (s script) command() []string {
 // TestOpenBugs runs the scripts in open.txt, each of which must still show its bug.
 func TestOpenBugs(t *testing.T) { expectToShow(t, "open.txt") }
 
-// TestOpenCrowds does so for those in crowds.txt, which need the whole machine for minutes each.
-func TestOpenCrowds(t *testing.T) { expectToShow(t, "crowds.txt") }
+// TestOpenAndSlow does so for those in slow.txt, which take minutes, or need the whole machine.
+func TestOpenAndSlow(t *testing.T) { expectToShow(t, "slow.txt") }
 
 func expectToShow(t *testing.T, list string) {
 	forEach(t, list, func(t *testing.T, s script, err error) {
