@@ -124,11 +124,13 @@ func ForceOnProofs(ctx context.Context, d *Donor) error {
 // HurryWebChecks makes a leaver ask a web origin for only one slice of its imports at a time.
 func HurryWebChecks(d *Donor) { d.webCheckTime = time.Nanosecond }
 
-// RepairRetired has a donor repair its retired versions now.
-func RepairRetired(ctx context.Context, d *Donor) {
-	for _, version := range d.cfg.Metadata.Retired() {
-		d.Retired.repair(ctx, version)
-	}
+// RepairRetired has a donor repair its retired versions now, and returns how often it would have waited for a shortage to pass.
+func RepairRetired(ctx context.Context, d *Donor) (waits int) {
+	d.Retired.repairAll(ctx, func() bool {
+		waits++
+		return true
+	})
+	return waits
 }
 
 // TakesForSilent reports whether the donor would pass a witness over.

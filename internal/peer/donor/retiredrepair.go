@@ -61,16 +61,28 @@ func (r *Retired) keepsUp(id manifest.ModelID) (name string, ok bool) {
 // run repairs the shortages that last, until ctx ends.
 func (r *Retired) run(ctx context.Context) {
 	for pause := minCountPause; ctxtime.Sleep(ctx, pause/2+rand.N(pause)); {
-		asked := 0
-		for _, version := range r.donor.cfg.Metadata.Retired() {
-			short, inventories := r.count(ctx, version, 1)
-			asked += inventories
-			if len(short) > 0 && ctxtime.Sleep(ctx, retiredGrace) {
-				asked += r.repair(ctx, version)
-			}
-		}
+		asked := r.repairAll(ctx, func() bool { return ctxtime.Sleep(ctx, retiredGrace) })
 		pause = max(time.Duration(asked)*pausePerInventory, minCountPause)
 	}
+}
+
+// repairAll counts every version, calls awaitGrace once if any is short, and then repairs those. It returns how many donors it has asked.
+func (r *Retired) repairAll(ctx context.Context, awaitGrace func() (goOn bool)) (asked int) {
+	var needy []metadata.Retired
+	for _, version := range r.donor.cfg.Metadata.Retired() {
+		short, inventories := r.count(ctx, version, 1)
+		asked += inventories
+		if len(short) > 0 {
+			needy = append(needy, version)
+		}
+	}
+	if len(needy) == 0 || !awaitGrace() {
+		return asked
+	}
+	for _, version := range needy {
+		asked += r.repair(ctx, version)
+	}
+	return asked
 }
 
 // count returns the shortages among this donor's slices of a version that somebody could take, and how many donors it has asked.

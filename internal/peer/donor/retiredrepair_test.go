@@ -102,3 +102,18 @@ func TestSomeRetiredVersionsGetNoMoreCopies(t *testing.T) {
 		})
 	}
 }
+
+func TestRetiredVersionsThatAreShortTogetherWaitOnlyOnce(t *testing.T) {
+	t.Parallel()
+	var second *manifest.Manifest
+	old, holder, later := withdrawnBeforeNewcomers(t, 200, func(s *trackertest.Swarm) {
+		second = s.Publish("second", 3)
+		s.AwaitRest(s.Trackers[0], 1, 2)
+		must(t, s.Folder.Withdraw("second"))
+	})
+	if waits := donor.RepairRetired(t.Context(), holder.Donor); waits != 1 {
+		t.Errorf("it waited %d times", waits)
+	}
+	wantCopies(t, old, later, wire.Floor-1, wire.Floor-1)
+	wantCopies(t, second, later, wire.Floor-1, wire.Floor-1)
+}

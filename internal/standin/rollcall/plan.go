@@ -24,7 +24,7 @@ func (c *RollCall) plan(r *roster, now time.Time) ([]wire.Assignment, placement.
 	rules := placement.Unled{Policy: placement.DefaultPolicy(), Draw: uint64(now.UnixNano() / int64(drawRounds*c.cfg.Round)), Settled: v.settled}
 	rules.Policy.KeepsSurplus = !signed.Evicts()
 	// If most donors have a tracker, that is repairing, and it sees the donors that this one cannot.
-	othersAreLed := 2*networksOf(v.donors, func(d counted) bool { return d.HasTracker }) > networksOf(v.donors, nil)
+	othersAreLed := 2*networksOf(v.donors, func(d counted) bool { return d.HasTracker }) > networksOf(v.donors, func(d counted) bool { return !d.byInventory })
 	if !v.ripe || othersAreLed {
 		r.notePlan(nil, false, now)
 		return nil, rules
@@ -137,11 +137,11 @@ func agreedShare(x *index.Index, v view, rules placement.Unled) (share []wire.As
 	return share
 }
 
-// networksOf counts the networks of the donors that match, or of all of them if matches is nil.
+// networksOf counts the networks of the donors that match.
 func networksOf(donors []counted, matches func(counted) bool) int {
 	networks := make(map[netip.Prefix]bool)
 	for _, d := range donors {
-		if matches == nil || matches(d) {
+		if matches(d) {
 			networks[d.network] = true
 		}
 	}
@@ -152,7 +152,9 @@ func networksOf(donors []counted, matches func(counted) bool) int {
 func (v view) ownIP() (ip netip.Addr) {
 	seen := make(map[netip.Prefix]netip.Addr)
 	for _, d := range v.donors {
-		seen[d.network] = d.Observed.Addr().Unmap()
+		if !d.byInventory {
+			seen[d.network] = d.Observed.Addr().Unmap()
+		}
 	}
 	tally := make(map[netip.Addr]int)
 	for addr := range maps.Values(seen) {

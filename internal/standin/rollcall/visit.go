@@ -20,8 +20,9 @@ import (
 const visitTimeout = audit.Timeout
 
 var (
-	errHearsay  = errors.New("the address is a volunteer's word, and may not be dialled now")
-	errUnproved = errors.New("the donor has not proved the slices that it was asked for")
+	errHearsay    = errors.New("the address is a volunteer's word, and may not be dialled now")
+	errNoRollCall = errors.New("the donor has hung up without giving an account")
+	errUnproved   = errors.New("the donor has not proved the slices that it was asked for")
 )
 
 // An account is what one donor has said of itself in a visit. It is not changed once it is in a roster.
@@ -31,6 +32,8 @@ type account struct {
 	// from is where the donor's packets came from.
 	from   netip.AddrPort
 	invite network.Ticket
+	// byInventory means that the donor takes no part in roll calls, and has said only what it holds.
+	byInventory bool
 }
 
 // forgetUnknown takes out of the account the models that have no slices by lengthOf, and frees their memory.
@@ -72,7 +75,11 @@ func (c *RollCall) dialAndTalk(ctx context.Context, r *roster, to contact) (*acc
 	if err != nil {
 		return nil, err
 	}
-	return c.talk(ctx, r, conn, true)
+	a, err := c.talk(ctx, r, conn, true)
+	if errors.Is(err, errNoRollCall) {
+		return c.takeInventory(ctx, r, to.Peer, remoteAddr(conn))
+	}
+	return a, err
 }
 
 // receive answers another donor's visit.
@@ -111,6 +118,9 @@ func (c *RollCall) talk(ctx context.Context, r *roster, conn network.Conn, visit
 		d.reader.FieldLimit = wire.MaxPeerFieldBytes
 		d.reader.Weights = wire.RefuseWeights
 		if err := step(); err != nil {
+			if d.heard == nil && ctx.Err() == nil {
+				err = fmt.Errorf("%w: %w", errNoRollCall, err)
+			}
 			return nil, err
 		}
 	}

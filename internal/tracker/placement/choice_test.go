@@ -128,11 +128,11 @@ func TestSpareCopiesOfAChosenModelMakeWayForARepair(t *testing.T) {
 	w := newWorld(t, 1)
 	a := w.publish(200)
 	b := w.publish(100)
-	small := w.donors(4, 160, dialable)
+	small := w.donors(4, 125, dialable)
 	for i, p := range small {
 		held := slices.DeleteFunc(b.All(), func(n uint32) bool { return int(n)%len(small) == i })
 		w.tell(p, wire.News{Model: b.Name, Held: held})
-		w.tell(p, wire.News{Model: a.Name, Held: a.All()[:85]})
+		w.tell(p, wire.News{Model: a.Name, Held: a.All()[50*i : 50*(i+1)]})
 	}
 	for i, p := range w.donors(4, 150, dialable) {
 		w.leaveOut(p, b.Name)
