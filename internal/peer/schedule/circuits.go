@@ -34,7 +34,7 @@ type circuitRation struct {
 
 // admits reports whether a holder may be dialled through a tracker for a want.
 func (r *circuitRation) admits(w *want, holder wire.Source) bool {
-	r.underWay = slices.DeleteFunc(r.underWay, func(id wire.PeerID) bool { return !r.mesh.dialling[id] })
+	r.underWay = slices.DeleteFunc(r.underWay, func(id wire.PeerID) bool { return !r.dialling[id] })
 	if n := r.byID[r.last]; n != nil && n.deliveredAt > r.lastAt {
 		r.fruitless = 0
 	}
