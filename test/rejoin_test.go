@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
@@ -63,8 +64,8 @@ func TestAMovedFolderRetiresItsKeyOnceTheTrackerHasCaughtUp(t *testing.T) {
 	s := newSwarm(t)
 	s.seed.kill()
 	s.tracker.kill()
-	// A change of the file's mode makes the folder look restored.
-	check(t, os.Chmod(filepath.Join(s.operator.data, "operator", "catalog.json"), 0o640))
+	// A copy of the catalogue's file makes the folder look restored.
+	check(t, durable.WriteFile(filepath.Join(s.operator.data, "operator", "catalog.json"), s.envelope(), 0o644))
 	unheard := s.operator.begin("rotate-key")
 	unheard.succeed()
 	wantWords(t, unheard.stderr.String(), "not retired")
