@@ -1,7 +1,6 @@
 """An export is replacing an older file. Meanwhile the data folder is copied, and `list` is run in the copy.
 If the export succeeds, the file must be the model. --control leaves out the command in the copy."""
 import glob
-import shutil
 from kits.chatter import digest, member, sh, small
 from lib import CONTROL, ROOT, Host, Node, SetUp, last, main, need
 
@@ -9,7 +8,8 @@ from lib import CONTROL, ROOT, Host, Node, SetUp, last, main, need
 def scenario():
     model, out = small("m", 1), f"{ROOT}/out.gguf"
     user = member("user", Host(model).host())
-    shutil.copy(small("older", 2), out)
+    with open(out, "w") as older:  # An export replaces no other model.
+        older.write("an older file")
     export = user.spawn("export", "m", out, "--max-download", "300kB/s")
     need(lambda: glob.glob(f"{out}.*.tmp"), 20, "the export to begin")
     copy = Node("copy")
