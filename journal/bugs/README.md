@@ -26,7 +26,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [moved-snapshot-loses-its-own-withdrawal](moved-snapshot-loses-its-own-withdrawal.md): `catch-up` drops a withdrawal and a ban that were signed in a very old snapshot, if that was then copied.
 - [new-donor-idles-among-many-models](new-donor-idles-among-many-models.md): Among 4,096 models, a new donor spends 90 s of CPU on manifests, and repairs next to nothing meanwhile.
 - [old-versions-swamp-the-seed-at-each-replacement](old-versions-swamp-the-seed-at-each-replacement.md): Old versions cost a seed gigabytes, and hold up chats at each replacement.
-- [outage-fills-new-donors-beside-old-ones](outage-fills-new-donors-beside-old-ones.md): A three-minute outage of the tracker fills upgraded donors with needless copies for good, if others still run 56a64e4b.
 - [private-chat-misses-a-donor-in-its-own-home](private-chat-misses-a-donor-in-its-own-home.md): With no tracker or seed, a private chat cannot reach a donor in its own home.
 - [punches-fill-a-small-routers-table](punches-fill-a-small-routers-table.md): One chat fills a small router's table, which cuts the household off and fails the next chat.
 - [retired-manifests-fill-a-donors-disk](retired-manifests-fill-a-donors-disk.md): In a swarm of many models, copies of the catalogue fill a donor's whole disk, whatever its limits.
@@ -51,6 +50,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 
 ## Fixed
 
+- [outage-fills-new-donors-beside-old-ones](outage-fills-new-donors-beside-old-ones.md): A three-minute outage of the tracker filled upgraded donors with needless copies, beside donors of protocol 14.
 - [1.1-leave-after-another-swarm](1.1-leave-after-another-swarm.md): After a chat in another swarm, `leave` deleted the first swarm's last copies.
 - [1.10-withdrawn-model-displaced-by-surplus](1.10-withdrawn-model-displaced-by-surplus.md): A withdrawn model's last copies were deleted to make a fifth copy of another.
 - [1.11-paused-tracker-counts-dead-donors](1.11-paused-tracker-counts-dead-donors.md): After a pause, a tracker counted dead donors, and `status` said "ready to announce".
@@ -1545,3 +1545,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [withdrawn-model-is-never-repaired](withdrawn-model-is-never-repaired.md): Two polite leaves and one dead disk ended a withdrawn model, beside empty donors.
 - [pull-keeps-the-model-that-a-preset-hides](pull-keeps-the-model-that-a-preset-hides.md): `pull` and `export` took the model that a preset hides from `run`.
 - [trained-reranker-ranks-at-random](trained-reranker-ranks-at-random.md): The best-known small reranker put unrelated texts first.
+- [released-model-has-lost-its-projector](released-model-has-lost-its-projector.md): After `release`, a model could see no picture.
+- [restarting-tracker-stops-a-mirrors-repair](restarting-tracker-stops-a-mirrors-repair.md): A tracker that restarted every 20 s stopped a mirror's repair.
+- [retired-versions-are-repaired-one-at-a-time](retired-versions-are-repaired-one-at-a-time.md): Retired versions were repaired one at a time, two minutes apart.
