@@ -246,7 +246,12 @@ func hasFileOf(files *store.Store, hash manifest.Hash) bool {
 // or it might keep damaged ones in place of sound last copies.
 func (f *forcing) sacrificeRest(ctx context.Context) {
 	d := f.donor
-	unchecked := slices.DeleteFunc(d.cfg.Store.List(), func(hash manifest.Hash) bool { return !d.cfg.Trackers.AwaitsCheck(hash) })
+	var unchecked []manifest.Hash
+	for _, hash := range f.found.hashes {
+		if d.cfg.Trackers.AwaitsCheck(hash) && d.cfg.Store.Has(hash) {
+			unchecked = append(unchecked, hash)
+		}
+	}
 	if f.due(ctx) && len(unchecked) > 0 && d.cfg.Store.Checker.CheckOnly(ctx, unchecked) == nil {
 		d.cfg.Trackers.Checked(unchecked...)
 	}
@@ -284,7 +289,11 @@ func (f *forcing) deleteSafely(ctx context.Context, patience time.Duration) {
 	})
 	hopeful = slices.DeleteFunc(hopeful, func(c retain.Candidate) bool { return !c.Place.Safe() })
 	if f.sacrifices {
-		f.sacrifice(ctx, slices.DeleteFunc(slices.Clone(hopeful), func(c retain.Candidate) bool { return !c.Place.LosesNothing() }))
+		harmless := 0 // Those come first, and a large donor has no memory for a second list.
+		for harmless < len(hopeful) && hopeful[harmless].Place.LosesNothing() {
+			harmless++
+		}
+		f.sacrifice(ctx, hopeful[:harmless])
 	}
 	proving, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

@@ -66,7 +66,7 @@ func (p *proofSearch) anyHolders(i int, version manifest.ModelID) []retain.Ancho
 func (p *proofSearch) delete(ctx context.Context, candidates []retain.Candidate, witnesses witnessesFunc) {
 	d := p.found.donor
 	for batch := range slices.Chunk(candidates, witnessesAtOnce*wire.MaxHashedSpots) {
-		if d.forcedBytes() <= 0 {
+		if d.forcedBytes() <= 0 || ctx.Err() != nil {
 			return
 		}
 		var left []retain.Deletion
