@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -36,6 +37,9 @@ while any of its weights are here.`,
 			return withChatter(cmd.Context(), env, func(c control.Chatter) error {
 				remove := c.Prune
 				if !withdrawn {
+					if err := refusePreset(cmd.Context(), env, c, args[0]); err != nil {
+						return err
+					}
 					remove = func(ctx context.Context) (int64, error) { return c.Remove(ctx, args[0]) }
 				}
 				lent := len(env.dir.Lent())
@@ -69,4 +73,15 @@ while any of its weights are here.`,
 	env.node.declareChatter(cmd)
 	env.declareJSON(cmd)
 	return cmd
+}
+
+// refusePreset returns an error if other commands take a name for a preset's model. What was exported or tried under that name
+// would not be what is deleted.
+func refusePreset(ctx context.Context, env *environment, c control.Chatter, asked string) error {
+	model, err := withoutPreset(ctx, env, c, asked)
+	nameOf := func(ref string) string { return ref[:strings.IndexAny(ref+"@", "@~")] }
+	if err != nil || nameOf(model) == nameOf(asked) {
+		return err
+	}
+	return fmt.Errorf("%s is a preset for %s, and rm takes no preset; name that model, or give any other as %[1]s@VERSION, which `kestrel list --json` shows", nameOf(asked), model)
 }
