@@ -35,7 +35,9 @@ func crawlingPeer(t *testing.T, role wire.Role, protocol network.Protocol, bytes
 func TestASlowTrackerIsNotAwaitedBesideOneThatHasHeardTheSwarm(t *testing.T) {
 	t.Parallel()
 	s := nodetest.New(t)
-	s.Await("the tracker is ready", func() bool { return s.Tracker.Tracker().Status().Ready })
+	s.Await("the tracker is ready, and has a catalogue", func() bool {
+		return s.Tracker.Metadata().Catalog().Version > 0 && s.Tracker.Tracker().Status().Ready
+	})
 	invite, err := s.Operator.Invite()
 	if err != nil {
 		t.Fatal(err)

@@ -25,6 +25,16 @@ def using(node, commit):
     return node
 
 
+def begun_with(commit, make):
+    """Returns what make returns while an earlier program stands in for the one under test, so that the folders have its format."""
+    under_test = lib.KESTREL
+    lib.KESTREL = os.environ[f"KESTREL_{commit.upper()}"] if commit else under_test
+    try:
+        return make()
+    finally:
+        lib.KESTREL = under_test
+
+
 def backup(node, to):
     """Copies what the guide says to back up, except for the models' files."""
     shutil.copytree(f"{node.dir}/operator", f"{to}/operator", dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.tmp"))

@@ -5,12 +5,12 @@ The model's file has another path there, so it is published again before `host`.
 Control: the program under test is used throughout."""
 import shutil
 from lib import CONTROL, Host, Node, ROOT, main, say
-from kits.signing import await_behind, backup, small, using
+from kits.signing import await_behind, backup, begun_with, small, using
 
 
 def scenario():
     model = small("v1", 1)
-    op = using(Host(model), None if CONTROL else "82c33128").host("--new-swarm")
+    op = begun_with(None if CONTROL else "82c33128", lambda: Host(model)).host("--new-swarm")
     donor = using(Node("donor", op.invite), None if CONTROL else "82c33128").donate("50MB")
     op.do("describe", "m", "--license", "MIT")
     saved = backup(op, f"{ROOT}/backup")

@@ -4,11 +4,12 @@
 Control: it is revoked after the upgrade."""
 import json
 from lib import CONTROL, Host, Node, main, need, wait
-from kits.signing import await_copies, small, status, using
+from kits.signing import await_copies, begun_with, small, status, using
 
 
 def scenario():
-    op = using(Host(small("v1", 1)), "82c33128").host("--new-swarm")
+    model = small("v1", 1)
+    op = begun_with("82c33128", lambda: Host(model)).host("--new-swarm")
     donors = [using(Node(f"donor{i}", op.invite), "82c33128").donate("50MB") for i in range(3)]
     await_copies(op, "m")
     op.do("enrol", "--present", "0.0.0.0/0")

@@ -4,14 +4,14 @@ version, so the swarm must keep the earlier one.
 
 Control: the program under test is used throughout."""
 from lib import CONTROL, Swarm, last, main, need, say
-from kits.signing import reply_of, small, using
+from kits.signing import begun_with, reply_of, small, using
 
 
 def scenario():
     v1 = small("v1", 1)
-    swarm = Swarm(m=v1)
     build = None if CONTROL else "82c33128"
-    op = using(swarm.operator, build)
+    swarm = begun_with(build, lambda: Swarm(m=v1))
+    op = swarm.operator
     swarm.start()
     donor = using(swarm.member("donor"), build).donate("50MB")
     need(lambda: len(donor.slices()) == 130, 90, "a copy")
