@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
@@ -85,5 +87,24 @@ func TestOtherUsersCannotReadTheAPIKeyOnADriveWithoutPermissions(t *testing.T) {
 			}
 			return nil
 		})
+	}
+}
+
+func TestAChatEndsAnUploaderThatWasSlowToAnswer(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	uploader := m.begin("linger", "--keep-sharing", "1h")
+	eventually(t, "the uploader answers", func() bool {
+		_, _, found := volunteer.FindLingering(t.Context(), datadir.Dir(m.data))
+		return found
+	})
+	check(t, uploader.cmd.Process.Signal(syscall.SIGSTOP))
+	chat := m.beginChat()
+	eventually(t, "the chat waits for it", func() bool { return strings.Contains(chat.stderr.String(), "Waiting for the kestrel") })
+	check(t, uploader.cmd.Process.Signal(syscall.SIGCONT))
+	chat.wantReply(s.want)
+	if m.lingers() {
+		t.Error("the chat went through the uploader, which might have ended under it")
 	}
 }

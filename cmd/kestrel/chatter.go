@@ -53,14 +53,15 @@ func useChatter(ctx context.Context, env *environment, shareable bool, use func(
 		}
 		return use(running)
 	}
-	if running, ok := control.FindPatiently(ctx, string(env.dir), slow); ok {
+	// An uploader that was slow to answer has not been ended yet. Opening the folder ends it.
+	if running, ok := control.FindPatiently(ctx, string(env.dir), slow); ok && !volunteer.IsLingering(ctx, running) {
 		return useRunning(running)
 	}
 	p, _, err := env.openVolunteer(ctx, env.quietLog())
 	if errors.Is(err, node.ErrInUse) {
 		// A kestrel that is starting has the folder's lock before it answers.
 		_, _ = env.reachRunning(ctx)
-		if running, ok := control.Find(ctx, string(env.dir)); ok {
+		if running, ok := control.Find(ctx, string(env.dir)); ok && !volunteer.IsLingering(ctx, running) {
 			return useRunning(running)
 		}
 	}

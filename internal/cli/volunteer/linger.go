@@ -56,6 +56,12 @@ func FindLingering(ctx context.Context, dir datadir.Dir) (_ *control.Client, unt
 	return running, status.Until, err == nil && status.Command == LingerCommand
 }
 
+// IsLingering reports whether a process is a LingerCommand, which would end under a command that used it.
+func IsLingering(ctx context.Context, running *control.Client) bool {
+	status, err := running.Status(ctx)
+	return err == nil && status.Command == LingerCommand
+}
+
 // EndLingering stops the LingerCommand that has the data folder, and reports whether there was one.
 func EndLingering(ctx context.Context, dir datadir.Dir) (found bool, _ error) {
 	running, _, found := FindLingering(ctx, dir)
