@@ -326,6 +326,7 @@ It has been replaced, but what these pages found about swarms still holds.
 
 ## Leads of outside tests
 
+- [beside-the-fixes](leads/beside-the-fixes.md): What was left beside the fixes of ed313c81's bugs.
 - [apis](leads/apis.md): Leads, and what held: the clients and connectors (at 82c33128).
 - [chatter](leads/chatter.md): What held.
 - [deletions](leads/deletions.md): Donors' deletions and repair, after the fixes.

@@ -8,8 +8,8 @@
 
 **Cause.** After 10 s without a chunk, each chat dialled every candidate through the tracker, 32 at once, also those that had next to nothing. The handshakes drowned the seed's chunks and its "busy", which kept everybody stuck.
 
-**Fix.** `circuitRation` decides. While a seed sends bytes or says "busy", a node opens one circuit at a time, only to a holder of the whole slice, with gaps that double from 5 to 80 s until one delivers.
-With no such seed it opens two at a time, and all after 30 s, since the best holders may be dead or lying. In the script no chat failed within 150 s, and the host held 75 descriptors, where it had held 800.
+**Fix.** `circuitRation` decides. While a seed that may have the slice sends bytes or says "busy", a node opens one circuit at a time, only to a holder of the whole slice, with gaps that double from 5 to 80 s until one delivers.
+With no such seed it opens two at a time for each slice, and all after 30 s, since the best holders may be dead or lying. In the script no chat failed within 150 s, and the host held 75 descriptors, where it had held 800.
 
 **Why not "no circuit while the seed is busy".** A chat cannot tell whether the tracker shares the seed's link. Where it does not, circuits are all that a crowd behind symmetric NATs has besides the seed.
 
