@@ -35,6 +35,10 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [upgrade-makes-a-full-cache-fail-chats](upgrade-makes-a-full-cache-fail-chats.md): After an upgrade from 56a64e4b, a chat can fail beside a model that nobody asked to keep.
 - [page-has-dead-ends](page-has-dead-ends.md): The volunteer's page has dead ends, and some lines that are out of date.
 - [tab-from-before-the-upgrade-exports-no-attachments](tab-from-before-the-upgrade-exports-no-attachments.md): A tab from before the upgrade exports a file that lacks attachments.
+- [revoked-publishers-withdrawal-outlasts-a-join](revoked-publishers-withdrawal-outlasts-a-join.md): What a revoked publisher has withdrawn on a rolled-back server stays withdrawn after `catch-up`.
+- [revoking-a-reused-name-leaves-the-lost-invite](revoking-a-reused-name-leaves-the-lost-invite.md): `invite --revoke bob` succeeds, and an earlier Bob's invite still works.
+- [server-that-moves-to-its-second-tracker-confirms-nothing](server-that-moves-to-its-second-tracker-confirms-nothing.md): A server that is restored on its second tracker's machine confirms nothing.
+- [stolen-in-a-backup-lists-a-removed-seed](stolen-in-a-backup-lists-a-removed-seed.md): `rotate-key --stolen` in an old backup trusts a removed seed again.
 
 ## Inherent
 
@@ -1548,3 +1552,22 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [released-model-has-lost-its-projector](released-model-has-lost-its-projector.md): After `release`, a model could see no picture.
 - [restarting-tracker-stops-a-mirrors-repair](restarting-tracker-stops-a-mirrors-repair.md): A tracker that restarted every 20 s stopped a mirror's repair.
 - [retired-versions-are-repaired-one-at-a-time](retired-versions-are-repaired-one-at-a-time.md): Retired versions were repaired one at a time, two minutes apart.
+- [catch-up-brings-back-a-removed-successor](catch-up-brings-back-a-removed-successor.md): `catch-up` appointed a successor again whom a backup had removed.
+- [catch-up-parts-a-model-from-its-projector](catch-up-parts-a-model-from-its-projector.md): `catch-up` parted a model from its projector.
+- [copilots-cache-marks-are-refused](copilots-cache-marks-are-refused.md): Copilot's cache marks were refused.
+- [dry-run-deletes-an-upgraded-folders-changes](dry-run-deletes-an-upgraded-folders-changes.md): After an upgrade, `catch-up --dry-run` deleted the changes that the folder had followed.
+- [going-back-locks-the-operator-out](going-back-locks-the-operator-out.md): The guide's step for going back failed with ed313c81.
+- [keep-mine-keeps-a-thiefs-refusal-of-older-members](keep-mine-keeps-a-thiefs-refusal-of-older-members.md): `catch-up --keep mine` kept a thief's refusal of older members.
+- [keep-swarm-ends-a-successors-public-invite](keep-swarm-ends-a-successors-public-invite.md): `catch-up --keep swarm` ended a successor's public invite.
+- [limit-after-a-whole-call-fails-the-reply](limit-after-a-whole-call-fails-the-reply.md): A whole call after "Let me look..." failed if a limit or a stop ended the reply.
+- [long-wait-adds-thinking-that-was-turned-off](long-wait-adds-thinking-that-was-turned-off.md): After a long wait, a reply began with a block of reasoning although that was off.
+- [publisher-blinds-a-seeing-model](publisher-blinds-a-seeing-model.md): A publisher replaced a model that sees with one that does not.
+- [refused-picture-fails-every-later-message](refused-picture-fails-every-later-message.md): After a picture was refused in the terminal, every later message failed.
+- [run-fails-when-the-uploader-ends](run-fails-when-the-uploader-ends.md): A chat that began beside a paused uploader failed when that one's time was up.
+- [spread-model-waits-for-one-circuit-at-a-time](spread-model-waits-for-one-circuit-at-a-time.md): A model that was spread over donors behind NAT came one holder at a time.
+- [takeover-reopens-a-closed-swarm](takeover-reopens-a-closed-swarm.md): A takeover that had missed `--revoke public` opened the swarm again.
+- [unread-template-variable-is-ignored](unread-template-variable-is-ignored.md): A variable that the template never reads was ignored in silence.
+- [upgrade-keeps-what-the-thiefs-publisher-published](upgrade-keeps-what-the-thiefs-publisher-published.md): After an upgrade, the model of a thief's publisher outlasted `--keep mine` and `--stolen`.
+- [upgrade-makes-keep-mine-undo-a-revocation](upgrade-makes-keep-mine-undo-a-revocation.md): After an upgrade, `catch-up --keep mine` undid a revocation.
+- [upgrade-makes-keep-mine-undo-own-changes](upgrade-makes-keep-mine-undo-own-changes.md): After an upgrade, `catch-up --keep mine` undid the operator's own replacement.
+- [waiting-conversation-slows-healthy-chats](waiting-conversation-slows-healthy-chats.md): A conversation that waited for a damaged model made healthy models' chats take a minute.
