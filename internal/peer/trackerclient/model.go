@@ -34,15 +34,13 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 	if m, ok := c.metadata.WithKey(name); ok {
 		return m, nil
 	}
-	// A first manifest may come together with the catalogue that gives its size, and is then paid for afterwards.
-	pay := func(ctx context.Context) {
-		if entry, listed := c.metadata.Catalog().WithManifestKey(name); listed {
-			c.prepayer.await(ctx, entry)
+	// Somebody waits for this manifest, and its tracker may be away. So it is paid for once it has come, before any weights.
+	defer func() {
+		if m, ok := c.metadata.WithKey(name); ok {
+			c.prepayer.pay(m.Hash(), m.Len())
 		}
-	}
-	pay(ctx)
+	}()
 	ctx, cancel := c.withPatience(ctx, name)
-	defer pay(ctx) // That context has ended by then, so this only charges.
 	defer cancel()
 	var firstNo time.Time
 	// trouble is why the last question that ran its course brought no answer, or nil if it brought one.
