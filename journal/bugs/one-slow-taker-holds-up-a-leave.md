@@ -8,8 +8,8 @@
 
 **Cause.** The leaver shared its slices out by rank, as a repair does, and sent one share after another.
 
-**Fix.** Up to eight takers each get the next slice when they are ready. One that has nothing left also gets those over which another has taken 2 s. A leaver replaces only its own copy, and gives up after ten minutes in which nothing is taken.
+**Fix.** Up to eight takers each get the next slice when they are ready. One that has nothing left also gets those over which another has taken 2 s. A leaver replaces only its own copy.
 
-**Cost.** The last few slices may be sent more than once.
+**Cost.** The last few slices may be sent more than once. If every taker is slow, the leaver [waits](thin-uplink-hands-nothing-on.md).
 
 **Test.** `TestASlowTakerHoldsUpNoLeaver`.

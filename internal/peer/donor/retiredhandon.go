@@ -16,14 +16,13 @@ import (
 )
 
 // An owner waits for a leaver, so its retired slices are not shared out by rank. Several takers each get the next one as soon as they
-// are ready, and an idle one also gets those over which another is slow.
+// are ready, and an idle one also gets those over which another is slow. The leaver waits for as long as pieces move, since its own
+// uplink may be what is slow.
 
 const (
 	takersAtOnce = 8
 	// slowTake is how long a taker has a slice to itself.
 	slowTake = 2 * time.Second
-	// handOnPatience is how long a leaver waits for any slice to be taken.
-	handOnPatience = 10 * time.Minute
 )
 
 // HandOn replaces this donor's copy of each retired slice that would have too few without it, as far as other donors have room.
@@ -40,8 +39,6 @@ func (r *Retired) handOn(ctx context.Context, version metadata.Retired) {
 	short, _ := r.count(ctx, version, 0)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	stalled := time.AfterFunc(handOnPatience, stop)
-	defer stalled.Stop()
 	queue := &handOnQueue{offeredAt: make(map[*shortage]time.Time)}
 	lacking := make(map[wire.PeerID][]*shortage)
 	takers := make(map[wire.PeerID]wire.Peer)
@@ -53,7 +50,6 @@ func (r *Retired) handOn(ctx context.Context, version metadata.Retired) {
 		}
 	}
 	given := func(s *shortage) {
-		stalled.Reset(handOnPatience)
 		if queue.finish(s) == 0 {
 			stop()
 		}
