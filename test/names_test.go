@@ -79,3 +79,18 @@ func TestPullKeepsTheModelThatRunMeans(t *testing.T) {
 		t.Errorf("offline, the preset gives %q, and its model's file %q", got, want)
 	}
 }
+
+func TestRmRefusesANameThatAPresetGivesToAnotherModel(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.operator.run("publish", "--no-profile", "--name", "meant", generate(t, 2))
+	s.awaitCatalog()
+	m := s.volunteer()
+	var kept struct{ Version string }
+	m.run("pull", "--all", model)
+	m.query(&kept, "show", model)
+	m.run("preset", model, "meant")
+	m.begin("rm", model).fail("is a preset for meant")
+	m.run("run", model+"@"+kept.Version, prompt, "--max-tokens", "1", "--offline")
+	wantWords(t, m.run("rm", model+"@"+kept.Version), "Freed")
+}

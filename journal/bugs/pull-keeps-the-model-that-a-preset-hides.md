@@ -8,7 +8,7 @@
 
 **Cause.** That fix changed what the name means to `run`, and these commands took no presets.
 
-**Fix.** `pull`, `export` and `import` resolve a preset too. They guess no tag, and `rm` still takes only a model's own name.
+**Fix.** `pull`, `export` and `import` resolve a preset too. They guess no tag, and [`rm` refuses a preset's name](rm-deletes-another-model-than-export-wrote.md).
 
 **Cost.** None.
 
