@@ -32,6 +32,8 @@ const (
 	mirrorOriginFetches = 2
 	// mirrorRetry is the pause after a round in which a mirror has gained nothing.
 	mirrorRetry = 2 * time.Second
+	// mirrorLeaderPatience is how long a mirror waits for a tracker that answers to give orders too.
+	mirrorLeaderPatience = 40 * time.Second
 )
 
 // Mirrored says which models the owner wants a donor to keep whole. The zero value is none.
@@ -76,6 +78,8 @@ type Mirror struct {
 
 	donor  *Donor
 	models Mirrored
+	// ledAt is when the mirror began, or last saw a tracker that gives orders.
+	ledAt time.Time
 	// counted is the latest count of the missing slices, or nil.
 	counted atomic.Pointer[missingCount]
 	// lostBytes adds up the mirrored slices that have left the store.
@@ -96,7 +100,7 @@ type missingCount struct {
 
 // NewMirror returns a Mirror, which fetches nothing until it is Run. The donor keeps room for it at once, so call this before the donor runs.
 func NewMirror(d *Donor, models Mirrored) *Mirror {
-	m := &Mirror{donor: d, models: models, cramped: rate.Sometimes{Interval: time.Hour}, unknown: rate.Sometimes{Interval: time.Hour}}
+	m := &Mirror{donor: d, models: models, ledAt: time.Now(), cramped: rate.Sometimes{Interval: time.Hour}, unknown: rate.Sometimes{Interval: time.Hour}}
 	d.mirror.Store(m)
 	return m
 }
@@ -192,11 +196,14 @@ func (m *Mirror) watchSources(ctx context.Context) {
 // fetchSome fetches a batch of the missing slices, and returns how many it has gained. It turns to the origin only if no donor has
 // any of the batch, since the trackers are already keeping the origin busy with first copies.
 func (m *Mirror) fetchSome(ctx context.Context) (gained int) {
+	if m.donor.cfg.Trackers.Led() {
+		m.ledAt = time.Now()
+	}
 	batch := m.missing()
 	switch trackers := m.donor.cfg.Trackers; {
 	case len(batch) == 0 || !m.mayFetch():
 		return 0
-	case !trackers.InTouch(): // The roll call plans nothing for a mirror's room, and stand-ins know the holders.
+	case !trackers.InTouch(), time.Since(m.ledAt) > mirrorLeaderPatience: // The roll call plans nothing for a mirror's room, and stand-ins know the holders.
 		return m.fetchEach(ctx, batch[:min(len(batch), mirrorSample)], mirrorFetches)
 	case !trackers.Led():
 		return 0
