@@ -60,6 +60,7 @@ func portOf(addr string) uint16 {
 
 // ChangeTrackers returns a list of trackers with one added or removed. Exactly one of add, which is ID@HOST[:PORT],
 // and remove, which is an ID, is not empty. Adding a tracker that is on the list changes its address, and keeps its port unless another is given.
+// It keeps its place too, since the seed beside the first tracker is taken for the operator's.
 func ChangeTrackers(trackers []wire.Peer, add, remove string) ([]wire.Peer, error) {
 	idText, addr, _ := strings.Cut(add+remove, "@")
 	var id wire.PeerID
@@ -76,7 +77,11 @@ func ChangeTrackers(trackers []wire.Peer, add, remove string) ([]wire.Peer, erro
 			}
 		}
 		addr, err := withPortOr(addr, port)
-		return append(others, trackerAt(id, addr)), err
+		place := slices.IndexFunc(trackers, func(t wire.Peer) bool { return t.ID == id })
+		if place < 0 {
+			place = len(others)
+		}
+		return slices.Insert(others, place, trackerAt(id, addr)), err
 	case len(others) == len(trackers):
 		return nil, errors.New("the swarm has no tracker with that id")
 	case len(others) == 0:

@@ -40,11 +40,13 @@ func movesUnderSameName(dir datadir.Dir, folder *publish.Folder, add string) boo
 	c, _ := folder.Catalog() // The command fails by itself if it cannot read the catalogue, or if add is malformed.
 	changed, err := ChangeTrackers(c.Trackers, add, "")
 	staysHere := node.InUse(dir.Node(wire.Seed)) && !folder.MayBeOld()
-	if err != nil || staysHere || !slices.ContainsFunc(c.Seeds, dir.HasNode(wire.Seed)) {
+	if add == "" || err != nil || staysHere || !slices.ContainsFunc(c.Seeds, dir.HasNode(wire.Seed)) {
 		return false
 	}
-	added := changed[len(changed)-1]
-	id := added.ID
+	var id wire.PeerID
+	idText, _, _ := strings.Cut(add, "@")
+	_ = id.UnmarshalText([]byte(idText)) // ChangeTrackers has parsed it.
+	added := changed[slices.IndexFunc(changed, func(t wire.Peer) bool { return t.ID == id })]
 	addr := added.Addrs[0]
 	hasAddr := func(t wire.Peer) bool {
 		return t.ID == id && slices.ContainsFunc(t.Addrs, func(listed string) bool { return strings.EqualFold(listed, addr) })

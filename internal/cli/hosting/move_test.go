@@ -409,3 +409,11 @@ func TestASeedWhoseOwnCatalogueIsTheRivalIsSentTheTrackers(t *testing.T) {
 	})
 	moved.await("the tracker to hear of the folder's", func() bool { return tracker.Metadata().Rival() != nil })
 }
+
+func TestATrackerThatMovesKeepsItsPlace(t *testing.T) {
+	first, second := wire.PeerID{1}, wire.PeerID{2}
+	got, err := ChangeTrackers([]wire.Peer{trackerAt(first, "a.example:4100"), trackerAt(second, "b.example:4100")}, fmt.Sprintf("%x@c.example", first[:]), "")
+	if err != nil || len(got) != 2 || got[0].ID != first || got[0].Addrs[0] != "c.example:4100" {
+		t.Errorf("got %v, %v", got, err)
+	}
+}

@@ -231,3 +231,11 @@ func TestAJoinNamesTheBansThatDoNotFit(t *testing.T) {
 		t.Errorf("the swarm's side has changed by %q", changes(must(swarm.Catalog()), c))
 	}
 }
+
+func TestATrackerThatHasMovedKeepsItsPlaceInAJoin(t *testing.T) {
+	base := []wire.Peer{{ID: wire.PeerID{1}, Addrs: []string{"a:1"}}, {ID: wire.PeerID{2}, Addrs: []string{"b:1"}}}
+	moved := []wire.Peer{{ID: wire.PeerID{1}, Addrs: []string{"c:1"}}, base[1]}
+	if merged := mergeTrackers(base, moved, base); len(merged) != 2 || merged[0].Addrs[0] != "c:1" {
+		t.Errorf("the trackers are %v", merged)
+	}
+}

@@ -59,9 +59,11 @@ func mergeTrackers(base, ours, theirs []wire.Peer) (merged []wire.Peer) {
 		return byID
 	}
 	kept := mergeMaps(addrs(base), addrs(theirs), addrs(ours))
-	for _, t := range slices.Concat(theirs, ours) {
-		if kept[t.ID] == fmt.Sprintf("%q", t.Addrs) {
-			merged = append(merged, t)
+	all := slices.Concat(theirs, ours)
+	for _, t := range all { // A tracker that has moved keeps its place.
+		isKept := func(other wire.Peer) bool { return other.ID == t.ID && kept[t.ID] == fmt.Sprintf("%q", other.Addrs) }
+		if i := slices.IndexFunc(all, isKept); i >= 0 {
+			merged = append(merged, all[i])
 			delete(kept, t.ID)
 		}
 	}
