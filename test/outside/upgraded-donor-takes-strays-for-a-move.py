@@ -6,11 +6,11 @@ Cause: watchOwnDrive (internal/node/drive.go) takes any slice beside a note with
 --control leaves out the earlier version's start without the drive. Needs root, KESTREL_CB4B95A and KESTREL_82C33128."""
 from lib import *
 import lib
+from kits.signing import begun_with
 
 
 def scenario():
-    swarm = Swarm(first=generate("first", 1, 8, 1, "--dense", "21kB"))
-    swarm.operator.command[0] = os.environ["KESTREL_82C33128"]  # The last release that talks to the donor's earlier version.
+    swarm = begun_with("82c33128", lambda: Swarm(first=generate("first", 1, 8, 1, "--dense", "21kB")))  # The last release that talks to the donor's earlier version.
     swarm.start("--unpaced")
     swarm.operator.do("enrol", "--everyone")  # Otherwise no donor is a witness.
     heir = swarm.member("heir")
