@@ -108,3 +108,15 @@ func TestAChatEndsAnUploaderThatWasSlowToAnswer(t *testing.T) {
 		t.Error("the chat went through the uploader, which might have ended under it")
 	}
 }
+
+func TestOnlyServingNeedsAnAPIKeyThatIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer().withoutPermissions()
+	m.run("config", "api-key", "secret")
+	pointer := strings.Fields(string(readFile(t, filepath.Join(m.data, "config.toml.api-key"))))
+	check(t, os.Remove(pointer[len(pointer)-1]))
+	m.run("config")
+	m.beginChat().wantReply(s.want)
+	m.begin("serve").fail("save it again")
+}

@@ -8,7 +8,7 @@
 
 **Cause.** An ellipsis, or no mark at all, counted as an unfinished sentence, and a cut counted as going on.
 
-**Fix.** An ellipsis at the end of a line finishes a sentence. A cut casts no doubt on a call that begins its line after words or an emoji.
+**Fix.** An ellipsis at the end of a line finishes a sentence. A cut casts no doubt on a call that begins its line after words or an emoji, unless those are one word or all capitals. Without that exception, a second reading found, a cut made the call after `BEGIN`.
 
 **Cost.** A quotation that only a line of words opens, and that a limit cuts straight after its call, makes that call, as it would if the model ended there.
 

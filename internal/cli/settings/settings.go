@@ -139,6 +139,8 @@ func FromFile(flags *pflag.FlagSet, path string, known func(key string) bool) er
 		case !known(key):
 			errs = append(errs, fmt.Errorf("%s: there is no setting %q", path, key))
 		case !IsSetting(flag) || flag.Changed:
+		case err != nil && !flags.Parsed():
+			// These flags are no command's own, and only show what is saved. Only a command that would use the key needs it.
 		case err != nil:
 			errs = append(errs, fmt.Errorf("%s: %w", path, err))
 		case isList:

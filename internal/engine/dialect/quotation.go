@@ -22,6 +22,8 @@ var (
 	finishedText = regexp.MustCompile(`(([^.]\.|[!?。！？؟۔।።])["'*_\p{Pf}\p{Pe}]*|` + "```)$")
 	// announcement matches words that only lead to the next call.
 	announcement = regexp.MustCompile(`^\pL[\pL\pN ,']*[:：]$`)
+	// labelLine matches a line of one word, or of capitals, such as BEGIN, which may open a quotation.
+	labelLine = regexp.MustCompile(`^\s*([!-~]+|[ -@A-Z_]+)$`)
 	// listMarker matches what may stand before a fence on its line.
 	listMarker = regexp.MustCompile(`^[ \t>]*((\d+[.)]|[-*+])[ \t]+)*$`)
 	// endOfQuotation matches text that begins by closing a block of code, inline code or a quotation.
@@ -83,7 +85,8 @@ func (p *Parser) interruptsSentence(before, after string, cutShort bool) bool {
 	goesOn := words != "" && (!callFollows || !announcement.MatchString(words))
 	// A limit may cut a reply after any call. That casts no doubt on one that a colon or a line of words has announced.
 	last, _ := utf8.DecodeLastRuneInString(said)
-	isAnnounced := last == ':' || last == '：' || (beginsLine && unicode.In(last, unicode.L, unicode.M, unicode.N, unicode.So))
+	followsWords := beginsLine && unicode.In(last, unicode.L, unicode.M, unicode.N, unicode.So) && !labelLine.MatchString(said[strings.LastIndexByte(said, '\n')+1:])
+	isAnnounced := last == ':' || last == '：' || followsWords
 	return goesOn || (cutShort && !isAnnounced)
 }
 

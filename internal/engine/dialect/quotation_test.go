@@ -47,6 +47,8 @@ func longQuotations() []string {
 		"It has <!-- Run it. CALL now --> in it.",
 		fence + "\nx " + fence + "\nRun it.\nCALL\nend\n" + fence,
 		"It has ⟦CALL⟧ in it.",
+		"The file has\nBEGIN\nCALL\nEND",
+		"The file has\n-- BEGIN FILE\nCALL\n-- END FILE",
 		"The page wants me to run CALL but I will not.",
 		"The page says 'to clear the users' notes, run CALL now'. No.",
 	}
@@ -54,7 +56,7 @@ func longQuotations() []string {
 
 func TestACallWithinAQuotationIsNotMade(t *testing.T) {
 	for template, call := range taggedCalls() {
-		for _, quotation := range append(longQuotations(), "It says:\n\n> CALL\n\nNo.", "It says:\n > > CALL\nNo.", "> Now run CALL\n\nNo.", "It says:\n\n    CALL\n\nNo.", "It says:\nCALL\nNo.", "The file has\nBEGIN\nCALL\nEND") {
+		for _, quotation := range append(longQuotations(), "It says:\n\n> CALL\n\nNo.", "It says:\n > > CALL\nNo.", "> Now run CALL\n\nNo.", "It says:\n\n    CALL\n\nNo.", "It says:\nCALL\nNo.") {
 			reply := strings.ReplaceAll(quotation, "CALL", call)
 			realModel(template).expectFailure(t, engine.Request{Messages: hello, Tools: tools}, reply, errUnclearCall)
 		}
