@@ -39,6 +39,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [revoking-a-reused-name-leaves-the-lost-invite](revoking-a-reused-name-leaves-the-lost-invite.md): `invite --revoke bob` succeeds, and an earlier Bob's invite still works.
 - [server-that-moves-to-its-second-tracker-confirms-nothing](server-that-moves-to-its-second-tracker-confirms-nothing.md): A server that is restored on its second tracker's machine confirms nothing.
 - [stolen-in-a-backup-lists-a-removed-seed](stolen-in-a-backup-lists-a-removed-seed.md): `rotate-key --stolen` in an old backup trusts a removed seed again.
+- [restarting-tracker-stops-a-mirrors-repair](restarting-tracker-stops-a-mirrors-repair.md): A tracker that restarts every 20 s stops a mirror's repair.
 
 ## Inherent
 
@@ -47,7 +48,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [9.19-documents-contradict-each-other](9.19-documents-contradict-each-other.md): Some promises have conditions that the project had not set out to make.
 - [9.3-rotten-copy-counts-until-read](9.3-rotten-copy-counts-until-read.md): A donor's rotten or deleted copy counts until it is read.
 - [9.5-enrolled-liar-is-one-false-copy](9.5-enrolled-liar-is-one-false-copy.md): An enrolled donor that lies is one false copy.
-- [closing-answer-token-stays-in-the-content](closing-answer-token-stays-in-the-content.md): The token `</answer>` stays in the content if words follow it.
 - [donors-forced-together-lose-a-retired-version](donors-forced-together-lose-a-retired-version.md): Donors that are forced a second apart lose half of a retired version that would have fitted.
 - [rolled-back-server-signs-for-a-revoked-publisher](rolled-back-server-signs-for-a-revoked-publisher.md): A rolled-back server can sign for a revoked publisher while everybody who knows better is offline.
 - [wiped-chatter-changes-a-conversations-version](wiped-chatter-changes-a-conversations-version.md): After a chatter loses its disk, an API conversation goes on with another version.
@@ -1550,7 +1550,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [pull-keeps-the-model-that-a-preset-hides](pull-keeps-the-model-that-a-preset-hides.md): `pull` and `export` took the model that a preset hides from `run`.
 - [trained-reranker-ranks-at-random](trained-reranker-ranks-at-random.md): The best-known small reranker put unrelated texts first.
 - [released-model-has-lost-its-projector](released-model-has-lost-its-projector.md): After `release`, a model could see no picture.
-- [restarting-tracker-stops-a-mirrors-repair](restarting-tracker-stops-a-mirrors-repair.md): A tracker that restarted every 20 s stopped a mirror's repair.
 - [retired-versions-are-repaired-one-at-a-time](retired-versions-are-repaired-one-at-a-time.md): Retired versions were repaired one at a time, two minutes apart.
 - [catch-up-brings-back-a-removed-successor](catch-up-brings-back-a-removed-successor.md): `catch-up` appointed a successor again whom a backup had removed.
 - [catch-up-parts-a-model-from-its-projector](catch-up-parts-a-model-from-its-projector.md): `catch-up` parted a model from its projector.
@@ -1571,3 +1570,9 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [upgrade-makes-keep-mine-undo-a-revocation](upgrade-makes-keep-mine-undo-a-revocation.md): After an upgrade, `catch-up --keep mine` undid a revocation.
 - [upgrade-makes-keep-mine-undo-own-changes](upgrade-makes-keep-mine-undo-own-changes.md): After an upgrade, `catch-up --keep mine` undid the operator's own replacement.
 - [waiting-conversation-slows-healthy-chats](waiting-conversation-slows-healthy-chats.md): A conversation that waited for a damaged model made healthy models' chats take a minute.
+- [carried-drive-cannot-chat-without-its-api-key](carried-drive-cannot-chat-without-its-api-key.md): On another computer, a drive with a saved API key could not chat.
+- [lifted-cap-still-holds-a-manifest-back](lifted-cap-still-holds-a-manifest-back.md): A fix made a manifest wait for a cap that had been lifted.
+- [moved-server-makes-the-spare-the-operators-seed](moved-server-makes-the-spare-the-operators-seed.md): After a move, a spare seed that was cut off confirmed a replaced version.
+- [rm-deletes-another-model-than-export-wrote](rm-deletes-another-model-than-export-wrote.md): `rm NAME` deleted another model than `export NAME` had written.
+- [thin-uplink-hands-nothing-on](thin-uplink-hands-nothing-on.md): A leaver on a thin uplink handed no retired slice on, and then deleted them all.
+- [closing-answer-token-stays-in-the-content](closing-answer-token-stays-in-the-content.md): The token `</answer>` stays in the content if words follow it.
