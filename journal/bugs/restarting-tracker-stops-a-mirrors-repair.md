@@ -1,13 +1,15 @@
-# A tracker that restarts every 20 s stops a mirror's repair
+# A tracker that restarted every 20 s stopped a mirror's repair
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the fixes to repair.
 
 **How it showed.** After 260 s a mirror still lacked 344 of 401 slices. With the tracker dead it had them in 3 s.
 
-**Cause.** A mirror fetches by itself only while no tracker answers, and this one answers but never leads.
+**Cause.** A mirror fetched by itself only while no tracker answered, and this one answered but never led.
 
-**Likely fix,** not yet run. `Mirror.fetchSome` should also fetch after 40 s without a leader, as the roll call does. It must not at once, since a new mirror has to leave a slice for its trial.
+**Fix.** It also does so after 40 s without a leader, as the roll call does. It does not at once, since a new mirror must leave a slice for its trial.
 
-**Test.** The script of this name.
+**Cost.** None.
+
+**Test.** Only the script of this name.
