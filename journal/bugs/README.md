@@ -39,7 +39,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [revoking-a-reused-name-leaves-the-lost-invite](revoking-a-reused-name-leaves-the-lost-invite.md): `invite --revoke bob` succeeds, and an earlier Bob's invite still works.
 - [server-that-moves-to-its-second-tracker-confirms-nothing](server-that-moves-to-its-second-tracker-confirms-nothing.md): A server that is restored on its second tracker's machine confirms nothing.
 - [stolen-in-a-backup-lists-a-removed-seed](stolen-in-a-backup-lists-a-removed-seed.md): `rotate-key --stolen` in an old backup trusts a removed seed again.
-- [restarting-tracker-stops-a-mirrors-repair](restarting-tracker-stops-a-mirrors-repair.md): A tracker that restarts every 20 s stops a mirror's repair.
 
 ## Inherent
 
@@ -54,6 +53,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 
 ## Fixed
 
+- [restarting-tracker-stops-a-mirrors-repair](restarting-tracker-stops-a-mirrors-repair.md): A tracker that restarted every 20 s stopped a mirror's repair.
 - [outage-fills-new-donors-beside-old-ones](outage-fills-new-donors-beside-old-ones.md): A three-minute outage of the tracker filled upgraded donors with needless copies, beside donors of protocol 14.
 - [1.1-leave-after-another-swarm](1.1-leave-after-another-swarm.md): After a chat in another swarm, `leave` deleted the first swarm's last copies.
 - [1.10-withdrawn-model-displaced-by-surplus](1.10-withdrawn-model-displaced-by-surplus.md): A withdrawn model's last copies were deleted to make a fifth copy of another.

@@ -20,6 +20,6 @@
 
 **Elsewhere.** A donor behind symmetric NAT that has the only copy (guess).
 
-**Fixed in part.** With [circuits rationed](crowd-behind-nat-chokes-a-slow-host.md) no chat fails within 170 s, and the seed supplies 57 of the tracker's 82 MB, where it supplied 19 of 78. But nobody has a whole slice by then.
+**Fixed in part.** With [circuits rationed](crowd-behind-nat-chokes-a-slow-host.md) no chat fails within 170 s, and the seed supplies 57 of the tracker's 82 MB, where it supplied 19 of 78. But in three runs the crowd had no whole slice by then twice, and one once.
 
 **Test.** The script of this name in `test/outside/open` is expected to fail.

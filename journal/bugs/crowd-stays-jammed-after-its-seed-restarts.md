@@ -20,6 +20,6 @@
 
 **Elsewhere.** A frozen seed, and `host`.
 
-**Fixed in part.** With [circuits rationed](crowd-behind-nat-chokes-a-slow-host.md) 13 MB are relayed, where it was 74. No chat was answered within 160 s all the same, on three cores that were shared.
+**Fixed in part.** With [circuits rationed](crowd-behind-nat-chokes-a-slow-host.md) 13 MB are relayed, where it was 74. No chat was answered within 160 s all the same, on three cores that were shared. With 19 shared cores all were answered after 105 s, and the script held. It has also held by chance before the change, so this stays open until it has been timed on a quiet machine.
 
 **Test.** The script of this name in `test/outside/open` is expected to fail.
