@@ -251,6 +251,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [drafts-in-the-lab](drafts-in-the-lab.md): Drafts in the simulation.
 - [the-whole-target](the-whole-target.md): The whole target, simulated.
 - [the-second-group](the-second-group.md): The slow turns after the target's peak are behind symmetric NAT.
+- [what-the-fixes-cost](what-the-fixes-cost.md): What the fixes since ed313c81 cost a crowd.
 
 ## Testing
 

@@ -1,13 +1,14 @@
-# What the fixes since 82c33128 cost a pull and a reply
+# What the fixes since ed313c81 cost a crowd
 
-**Decision.** Keep them, and tune nothing. This still stands. Each bug's page gives its own cost.
+**Decision.** They are kept: on virtual links a crowd waits about as long as before. This stands, but nothing has been timed on kernel links.
 
-One chatter pulled a synthetic model of 1 GB from a seed on loopback. Its `serve` then gave 100 replies of 16 tokens from a small model that was wholly on its disk.
-82c33128 and e4609710 ran alternately, three times each, on 32 idle cores of an AMD EPYC.
+Two changes touch the scheduler: [the ration of circuits](bugs/crowd-behind-nat-chokes-a-slow-host.md), and a seed's refusal, which now backs off only that model.
+These are the seconds of excess in `flat-half`, which has 48 turns, with `kestrel-lab run --links virtual`. No turn was wrong or failed.
 
-| | 82c33128 | e4609710 |
-|---|---|---|
-| the pull, in seconds | 4.58, 2.51, 2.80 | 2.81, 2.49, 2.89 |
-| a reply, in milliseconds | 15.9, 16.0, 18.2 | 22.4, 21.8, 22.1 |
+| seed | ed313c81: mean | p99 | f8154df9: mean | p99 |
+|---|--:|--:|--:|--:|
+| the scenario's own | 12.0 | 24.2 | 13.0 | 26.1 |
+| 772 | 11.3 | 19.5 | 11.6 | 20.0 |
+| 773 | 11.8 | 20.4 | 11.5 | 19.8 |
 
-The pull is unchanged. A reply takes about 6 ms longer. That is probably the syncs by which [a conversation keeps its version through a power cut](bugs/power-cut-changes-a-conversations-version.md), so a slower disk will pay more. They were not timed alone.
+The product grew from 142,500 lines to about 150,000, although several rules were meant to shrink it.
