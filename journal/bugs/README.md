@@ -1576,3 +1576,4 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [rm-deletes-another-model-than-export-wrote](rm-deletes-another-model-than-export-wrote.md): `rm NAME` deleted another model than `export NAME` had written.
 - [thin-uplink-hands-nothing-on](thin-uplink-hands-nothing-on.md): A leaver on a thin uplink handed no retired slice on, and then deleted them all.
 - [closing-answer-token-stays-in-the-content](closing-answer-token-stays-in-the-content.md): The token `</answer>` stays in the content if words follow it.
+- [manifests-debt-fails-a-capped-web-chat](manifests-debt-fails-a-capped-web-chat.md): Under a low cap, a manifest's debt failed a chat with a web model.

@@ -49,6 +49,8 @@ type patience struct {
 	chunkBegun bool
 	// webTicks is how much longer than usual the fetch waits for a slice that a web server is sending.
 	webTicks int
+	// webBegun means that a part of a slice has come from a web server since the last verified chunk.
+	webBegun bool
 	// underCap is the time since a verified chunk arrived that did not count, because the download cap held asks back.
 	underCap time.Duration
 	// owedBytes is the debt to the download cap at the first tick after a verified chunk.
@@ -135,6 +137,11 @@ func (p *patience) unverifiedCame() {
 func (p *patience) webSliceComing(ticks int) {
 	p.unverifiedCame()
 	p.webTicks = max(p.webTicks, ticks)
+	// An earlier debt, as for a manifest, must not use up the time that the slice's own chunks may wait for the cap.
+	if !p.webBegun {
+		p.webBegun = true
+		p.underCap = 0
+	}
 }
 
 // ticksForWebSlice returns how long a slice takes at minWebBytesPerS, or at half of the owner's cap if that is less. The other

@@ -97,6 +97,22 @@ func TestWaitingForTheOwnersCapDoesNotUseUpPatience(t *testing.T) {
 	}
 }
 
+func TestAManifestsDebtLeavesAWebSliceItsTimeUnderTheCap(t *testing.T) {
+	const tick = DefaultPatience / patienceTicks
+	limit := schedule.DownloadCap{BytesPerS: 4096, DebtBytes: 10 << 18}
+	var p patience
+	for p.waitsForCap(tick, limit, 1<<18) {
+	}
+	limit.DebtBytes = 1 << 18
+	var excused time.Duration
+	for p.webSliceComing(1); excused < time.Hour && p.waitsForCap(tick, limit, 1<<18); p.webSliceComing(1) {
+		excused += tick
+	}
+	if want := capChunks * 64 * time.Second; excused != want {
+		t.Errorf("%v did not count, want %v", excused, want)
+	}
+}
+
 func TestAWebServerThatHasLiedLosesItsExtension(t *testing.T) {
 	var f fetch
 	x := &Exchange{waiting: map[manifest.Ref][]*fetch{{}: {&f}}}
