@@ -55,6 +55,7 @@ func newDraw() *cobra.Command {
 	flags.Int64Var(&seeds, "seeds", 1, "how many swarms to draw, counting up from that number")
 	flags.Float64Var(&opts.MaxGB, "max-gb", 100, "the most that a swarm's chats may need together; more also allows more people")
 	flags.StringVar(&traces, "traces", "", "a folder of recorded routing, which some of the models then replay")
+	flags.BoolVar(&opts.Hard, "hard", false, "add thin, far, lossy and TCP-only links, heavy NAT, a host at home and deaths at the peak, for virtual links")
 	return cmd
 }
 

@@ -20,6 +20,8 @@ type Options struct {
 	MaxGB float64
 	// Traces lists the files of recorded routing that a model may replay. It may be empty.
 	Traces []string
+	// Hard adds the troubles that only packets show, and keeps slices at their drawn size. Only virtual links play all such swarms.
+	Hard bool
 }
 
 // Swarm draws the swarm of a number. The same number and options always give the same one.
@@ -31,6 +33,10 @@ func Swarm(ctx context.Context, number int64, opts Options) (*scenario.Scenario,
 	for {
 		d.s = &scenario.Scenario{Name: fmt.Sprintf("wide-%d", number), Seed: number, Scale: 1000}
 		d.compose()
+		if d.Hard {
+			d.s.Name = fmt.Sprintf("hard-%d", number)
+			d.harden()
+		}
 		if fits, err := d.fit(ctx); fits || err != nil {
 			return d.s, err
 		}

@@ -24,7 +24,7 @@ const (
 )
 
 // fit shrinks the models until the swarm keeps to MaxGB and servingS, and then sizes the disks.
-// It reports false if the slices would become too small.
+// It reports false if a model would become too small.
 func (d *drawer) fit(ctx context.Context) (bool, error) {
 	// Every volunteer has a disk from the start, since drawing its size shifts the plan's other draws.
 	for i := range d.s.Groups {
@@ -42,14 +42,21 @@ func (d *drawer) fit(ctx context.Context) (bool, error) {
 			return true, d.growCaches(ctx)
 		}
 		for i := range d.s.Models {
-			m := &d.s.Models[i]
-			m.SliceMB = rounded(m.SliceMB * 0.9 / w.over)
-			m.DenseMB = rounded(m.DenseMB * 0.9 / w.over)
-			if m.SliceMB < minSliceMB {
+			if !d.shrink(&d.s.Models[i], w.over) {
 				return false, nil
 			}
 		}
 	}
+}
+
+// shrink makes a model lighter, in a swarm that is over times too heavy. It reports false if the model cannot shrink.
+func (d *drawer) shrink(m *scenario.Model, over float64) bool {
+	if d.Hard && m.Routing.Traces == nil {
+		return dropSlices(m)
+	}
+	m.SliceMB = rounded(m.SliceMB * 0.9 / over)
+	m.DenseMB = rounded(m.DenseMB * 0.9 / over)
+	return m.SliceMB >= minSliceMB
 }
 
 // growCaches enlarges the chatters' caches, until what they fetch again no longer makes the swarm too heavy.
@@ -97,6 +104,9 @@ func (d *drawer) weigh(ctx context.Context) (weight, error) {
 		totalGB += chatGB
 	}
 	w.over = max(w.over, totalGB/d.MaxGB)
+	if d.Hard {
+		w.over = max(w.over, donatedCopies*w.catalogueGB/d.MaxGB)
+	}
 	return w, nil
 }
 
