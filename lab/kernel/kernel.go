@@ -37,7 +37,7 @@ type Net struct {
 }
 
 // Create builds the network of a plan, and the new folder dir for the nodes to
-// share. There are no limits, losses or delays until StartClock.
+// share. The links have their delays at once, but no limits or losses until StartClock.
 func Create(dir string, p *plan.Plan) (*Net, error) {
 	if err := check(p); err != nil {
 		return nil, err
@@ -107,7 +107,7 @@ func (n *Net) Public(id int) netip.Addr { return n.sites[id].public }
 // Do calls f in the namespace of node id, where the sockets that it opens stay.
 func (n *Net) Do(id int, f func() error) error { return n.sites[id].host.Do(f) }
 
-// StartClock brings the rates, losses and delays into force, and sets the counts to zero.
+// StartClock brings the rates and losses into force, and sets the counts to zero.
 func (n *Net) StartClock() {
 	for _, s := range n.sites {
 		s.shape(1)

@@ -31,6 +31,12 @@ const (
 
 // testNet starts a network in which each node sends 1 MB to whoever dials it.
 func testNet(t *testing.T) *Net {
+	n := netBeforeTheClock(t)
+	n.StartClock()
+	return n
+}
+
+func netBeforeTheClock(t *testing.T) *Net {
 	t.Parallel()
 	netnstest.Require(t)
 	node := func(id int, nat scenario.NAT, mbit float64) plan.Node {
@@ -62,8 +68,20 @@ func testNet(t *testing.T) *Net {
 			}
 		}()
 	}
-	n.StartClock()
 	return n
+}
+
+func TestLinksHaveTheirDelaysBeforeTheClockStarts(t *testing.T) {
+	n := netBeforeTheClock(t)
+	began := time.Now()
+	c, err := n.dial(fast, slow, patience)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if took := time.Since(began); took < 40*time.Millisecond {
+		t.Errorf("a dial took %v, which is less than its round trip", took)
+	}
 }
 
 func (n *Net) dial(from, to int, timeout time.Duration) (c net.Conn, err error) {
