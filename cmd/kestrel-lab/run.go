@@ -48,6 +48,9 @@ func newRun() *cobra.Command {
 			if birthday && opts.Links != member.KernelLinks {
 				return errors.New("--birthday needs --links kernel")
 			}
+			if runsPackages := opts.Links != member.KernelLinks || opts.System == "packages"; opts.Drafts && !runsPackages {
+				return errors.New("on kernel links, --drafts needs --system packages")
+			}
 			p.Birthday = birthday
 			opts.UsageProfile = !noProfile && opts.System != "libtorrent" // libtorrent cannot use a profile.
 			return runPlan(cmd, p, opts)
@@ -63,6 +66,7 @@ func newRun() *cobra.Command {
 	flags.IntVar(&opts.ChunkKiB, "chunk-kib", 256, "the size of a chunk in KiB, before the scenario's scale shrinks it")
 	flags.BoolVar(&noProfile, "no-profile", false, noProfileHelp)
 	flags.BoolVar(&birthday, "birthday", false, "let cone and symmetric NATs meet by birthday punches, which the scenarios' rules forbid; only on kernel links")
+	flags.BoolVar(&opts.Drafts, "drafts", false, "have engines guess ahead while they wait, as llama.cpp does; the scenarios' rules leave that out")
 	flags.BoolVar(&opts.Keep, "keep", false, "keep the nodes' data folders in DIR/nodes after the run")
 	flags.BoolVar(&opts.Debug, "debug", false, "have the nodes log in detail")
 	flags.IntVar(&opts.Profile, "profile", 0, "write CPU and heap profiles of `N` nodes of each group to DIR/profiles")

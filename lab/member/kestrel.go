@@ -92,6 +92,10 @@ type kestrel struct {
 	pager     *pager.Pager
 	stopwatch *Stopwatch
 	engine    *synth.Engine
+	// drafting is nil unless the engine makes drafts.
+	drafting *drafting
+	// turns counts the turns that this process has ended.
+	turns int
 }
 
 // start starts the node in the role that its spec gives.
@@ -157,6 +161,7 @@ func (k *kestrel) Hurry(on bool) { k.tracker.Tracker().SetUnpaced(on) }
 func (k *kestrel) relayedBytes() (int64, error) { return k.RelayedBytes(), nil }
 
 func (k *kestrel) Chat(ctx context.Context, turn workload.Turn) (outcome Outcome, err error) {
+	defer func() { k.turns++ }()
 	outcome.Waits = map[string]Wait{}
 	if k.engine == nil {
 		if err := k.load(ctx); err != nil {
@@ -164,6 +169,12 @@ func (k *kestrel) Chat(ctx context.Context, turn workload.Turn) (outcome Outcome
 		}
 		outcome.Waits[startUp] = Wait{Time: time.Duration(Now() - k.spec.Started)}
 	}
+	if k.drafting != nil {
+		number := k.spec.FirstTurn + k.turns
+		k.drafting.beginTurn(k.spec.Drafts.Needs[number], uint64(k.spec.ID)<<16|uint64(number))
+	}
+	ctx, forgetDrafts := context.WithCancel(ctx)
+	defer forgetDrafts()
 	before := k.Stats().Waits
 	end := k.pager.Turn()
 	k.pager.Prompt(chatter.PromptTokens(k.model, turn.Request))
@@ -191,6 +202,10 @@ func (k *kestrel) load(ctx context.Context) (err error) {
 	}
 	k.model = m
 	k.stopwatch = &Stopwatch{Weights: k.pager}
+	if k.spec.Drafts != nil {
+		k.drafting = newDrafting(k.pager, k.spec.Drafts, m.Dense(), k.spec.TokenTime)
+		k.stopwatch.Weights = k.drafting
+	}
 	k.engine = synth.New(m, k.stopwatch, synth.Options{TokenTime: k.spec.TokenTime})
 	k.chatter.Store().Watch(func(e store.Event) { // The watch lasts until the store is closed.
 		if e.Kind == store.Stored {

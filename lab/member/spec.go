@@ -64,6 +64,8 @@ type Spec struct {
 	// FirstTurn is the number of the first entry of Turns. It is more than 0 after a restart in mid-chat.
 	FirstTurn int
 	Turns     []workload.Turn
+	// Drafts is nil unless the engine is to make drafts, which the scenarios' rules leave out.
+	Drafts *Drafts
 }
 
 // Model is one of the scenario's models.

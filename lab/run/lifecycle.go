@@ -96,6 +96,9 @@ func (s *swarm) specOf(h *host) member.Spec {
 		spec.FirstTurn = h.nextTurn()
 		spec.Turns = workload.Turns(s.plan.Scenario, h.Chat)[spec.FirstTurn:]
 		spec.TokenTime = time.Duration(s.plan.Scenario.Model(h.Chat.Model).TokenMs * float64(time.Millisecond))
+		if model := s.plan.Scenario.Model(h.Chat.Model); s.Drafts {
+			spec.Drafts = &member.Drafts{Layers: model.Layers, Experts: model.Experts, Needs: s.needs[h.ID]}
+		}
 	}
 	if s.profiles(h) {
 		spec.ProfilePrefix = s.path(profilesDir, h.Name())

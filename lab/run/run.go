@@ -51,6 +51,8 @@ type Options struct {
 
 	// UsageProfile has the operator hold the product's sample chats, and publish each model with their profile.
 	UsageProfile bool
+	// Drafts gives the chatters' engines the drafts that llama.cpp makes.
+	Drafts bool
 
 	// ChunkKiB is the size of a chunk, before any scaling down.
 	ChunkKiB int
@@ -186,6 +188,7 @@ func (s *swarm) prepare(ctx context.Context) (*site, *workload.Reference, error)
 
 // observe runs the nodes from the start phase to the end, with the census beside them.
 func (s *swarm) observe(ctx context.Context, ref *workload.Reference) error {
+	s.needs = ref.Needs
 	s.clock.restart()
 	s.census = census.New(s.operator.manifests, s.fabric.Reported, s.clock.nowS)
 	defer s.shutdown(ctx)

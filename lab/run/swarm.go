@@ -29,6 +29,8 @@ type swarm struct {
 	// zeroTime is when the run's clock started. It is zero during the start phase.
 	zeroTime time.Time
 	nodes    []*host
+	// needs holds what each turn needs, by node and then by turn.
+	needs [][]plan.Need
 
 	record report.Record
 	losses []loss
