@@ -102,12 +102,17 @@ func catchUp(f *Folder, keep Side, dryRun bool) (done CaughtUp, _ error) {
 			return ErrRetiredKey
 		}
 		d.everConfirmed = everConfirmed(copies, d.parent)
-		d.milestones.Agreed = ahead[len(ahead)-1].Version
+		oldest := ahead[len(ahead)-1].Version
 		if keep == Swarms {
 			if err := putSwarmsFirst(d.parent, ahead, named); err != nil {
 				return err
 			}
 		}
+		wasRestored := d.restored != catalog.Stamp{}
+		if err := d.assumeFork(ahead[0].Catalog, keep); err != nil {
+			return err
+		}
+		d.milestones.Agreed = oldest
 		base, found := f.History.commonAncestor(d.parent, ahead[0].Catalog, d.restored)
 		descends := found && base.Stamp() == d.parent.Stamp() && ahead[0].Version > d.parent.Version
 		released := d.releaseHeldBack(ahead, keep)
@@ -142,7 +147,7 @@ func catchUp(f *Folder, keep Side, dryRun bool) (done CaughtUp, _ error) {
 		}
 		done.Conflicts = d.conflicts
 		done.ByRetiredKey = len(ahead) > len(inForce)
-		if d.restored != (catalog.Stamp{}) {
+		if wasRestored {
 			// The volunteers who have connected so far may be out of date too, so the folder still counts as restored.
 			d.restored = ahead[0].Stamp()
 		}

@@ -25,22 +25,6 @@ func TestAReplacementWaitsForItsFileBesideASecondSeed(t *testing.T) {
 	knownbug.Shows(t, "second-seed-lets-a-fileless-replacement-out", err, "without its file")
 }
 
-func TestACopyOfAVeryOldSnapshotKeepsItsOwnBan(t *testing.T) {
-	t.Parallel()
-	snapshot := newFolder(t)
-	swarm := backUp(t, snapshot)
-	for range catalog.MaxAncestors + 4 {
-		check(t, confirmedAs(swarm, swarm).TrustEveryone(true))
-	}
-	check(t, snapshot.Ban(nil, networks("10.0.0.0/8")))
-	f := hearing(backUp(t, snapshot), swarm)
-	_, err := f.CatchUp(Unchosen, false)
-	if err == nil && len(must(f.Catalog()).BannedNetworks) == 0 {
-		err = errors.New("the ban is gone")
-	}
-	knownbug.Shows(t, "moved-snapshot-loses-its-own-withdrawal", err, "the ban is gone")
-}
-
 func TestAJoinUndoesTheWithdrawalOfARevokedPublisher(t *testing.T) {
 	f := newPublicFolder(t)
 	publishTiny(t, f, "m", 1)

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -109,7 +110,9 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	}
 	c.Batches = maps.Collect(maps.All(theirs.Batches))
 	for batch, count := range ours.Batches {
-		c.Batches[batch] = max(count, count+theirs.Batches[batch]-base.Batches[batch], theirs.Batches[batch])
+		// A batch that both have was made before they parted, even if base is older than that.
+		shared := cmp.Or(base.Batches[batch], min(count, theirs.Batches[batch]))
+		c.Batches[batch] = max(count, count+theirs.Batches[batch]-shared, theirs.Batches[batch])
 	}
 	if theirs.TrustsEveryone == base.TrustsEveryone {
 		c.TrustsEveryone = ours.TrustsEveryone
