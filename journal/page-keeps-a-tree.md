@@ -18,7 +18,7 @@ A browser showed five ways to lose words: Retry on the last turn, an import afte
 
 ## Storing a text once
 
-A path is a copy, and Retry now makes one too. So texts of 1,000 characters or more go under keys of their own: every attachment, and the earlier turns of a branch. `crypto.subtle` is asynchronous and absent without TLS, so the key is a cheap hash, and the stored text is compared before it is shared.
+A path is a copy, and Retry now makes one too. So once the browser holds a million characters, texts of 1,000 or more go under keys of their own: every attachment, and the earlier turns of a branch. [A tab of an earlier release exports those too](bugs/tab-from-before-the-upgrade-exports-no-attachments.md). `crypto.subtle` is asynchronous and absent without TLS, so the key is a cheap hash, and the stored text is compared before it is shared.
 
 Moving a text to its key needs twice its room for a moment. A browser that ed313c81 had nearly filled would fail at that, so a save that fails is tried again with the texts where they are.
 

@@ -1,19 +1,22 @@
-# A tab from before the upgrade exports a file that lacks attachments
+# A tab from before the upgrade exported a file that lacked attachments
 
-**Open.**
+**Fixed.** No release had it.
 
 **Found by** an outside test of the fixes.
 
-**Class.** Regression, a damaged backup.
+**How it showed.** A tab of ed313c81 stayed open, and a new tab saved an attachment of 1,000 characters or more. The old tab's Export wrote `{stored: KEY}` in the text's place without a word, and Import refused that whole file. Its Send failed. The browser's own copy stayed whole.
 
-**Promise.** The page loses nothing.
+**Cause.** [Storing a text once](../page-keeps-a-tree.md#storing-a-text-once) changed the form of what is stored under the same keys, and an open page never notices an upgrade.
 
-**Trigger.** A tab of ed313c81 stays open through the upgrade, and a new tab saves an attachment of 1,000 characters or more.
+**Fix.** While the browser holds under a million characters, texts stay in place, as ed313c81 stores them. Beyond that, a shared text's record passes for a branch of its family. An old tab so exports it with the rest, and Import puts it back in its place.
 
-**How it shows.** The old tab's Export writes `{stored: KEY}` in the text's place without a word, and Import refuses that whole file. Its Send fails with "text.match is not a function". The browser's own copy stays whole.
+| option | why not |
+|---|---|
+| Make the old tab reload. | Its code has no way to. |
+| New keys for the new form. | Its Export would leave whole conversations out, and it would take each move for a deletion. |
+| Share only once the storage is full. | The same loss would remain, in the browsers that have most to lose. |
+| Keep the text in one branch, and point at that. | A stale tab's Retry can change a turn, and every branch that points at it. |
 
-**Control.** If the old tab is reloaded first, all is well.
+**Cost.** Up to a fifth of the storage may go on copies, and two families no longer share a text. Beyond the million, an old tab cannot send in a conversation that has a shared text. It shows an error, and a branch that says to reload.
 
-**Cause.** texts.js changed the form of what is stored under the same keys, and an open page never notices an upgrade.
-
-**Test.** The script of this name in `test/outside/open` is expected to fail.
+**Test.** `TestWhatATabOfAnEarlierReleaseExportsCanBeImportedWhole`. With a real tab of ed313c81, attachments of 1,100 and of 1,320,000 characters were exported and imported.

@@ -163,6 +163,37 @@ func TestAnAttachmentIsStoredOnceForAllBranches(t *testing.T) {
 	page.want(`Object.keys(localStorage)`, "")
 }
 
+func TestWhatATabOfAnEarlierReleaseExportsCanBeImportedWhole(t *testing.T) {
+	t.Parallel()
+	for length, isShared := range map[int]bool{2000: false, 1_500_000: true} {
+		var chats atomic.Int32
+		page := pageThatReplies(t, func(_, _ string, out chatter.Callbacks) error {
+			return out.Piece(engine.Piece{Content: fmt.Sprint("chat ", chats.Add(1))})
+		})
+		page.await("#send", "disabled", "false")
+		page.give("#attach-files", fmt.Sprintf(`new File(["x".repeat(%d)], "long.txt")`, length))
+		page.await("#attached", "textContent", "long.txt")
+		page.say("a")
+		page.await("footer", "textContent", "Retry")
+		page.click(".retry")
+		page.await("footer", "textContent", "2/2")
+		page.await("#send", "textContent", "Send")
+
+		// Such a tab exports the records as they are.
+		page.text(`sessionStorage.file = JSON.stringify({ format: "kestrel-conversations-1",
+			conversations: Object.keys(localStorage).filter((key) => key.startsWith("conversation ")).map((key) => JSON.parse(localStorage[key])) }), ""`)
+		page.want(`sessionStorage.file.includes('{"stored":')`, fmt.Sprint(isShared))
+		page.text("String(window.confirm = () => true)")
+		page.click("#conversations [title=Delete]")
+		page.want(`Object.keys(localStorage)`, "")
+		page.imports(`new File([sessionStorage.file], "chats.json")`, "Imported 1 conversation.")
+		got := page.text(`import("./assets/conversations.js").then(({ all }) => all().map(({ turns }) => turns[0].files[0].text.length).join())`)
+		if want := fmt.Sprintf("%d,%[1]d", length); got != want {
+			t.Errorf("the branches have attachments of %s characters, want %s", got, want)
+		}
+	}
+}
+
 func TestTheEditBoxKeepsItsTextAndItsCursor(t *testing.T) {
 	t.Parallel()
 	const boxes = `[...document.querySelectorAll(".editor textarea")].map((box) => box.value)`

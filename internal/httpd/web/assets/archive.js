@@ -1,6 +1,8 @@
 // This module writes conversations to a file, and reads them back. A file may come from anywhere, so only known fields of the
 // right types are taken from it.
 
+import { isText, reviver } from "./texts.js";
+
 /** @typedef {import("./branches.js").Conversation} Conversation */
 
 const format = "kestrel-conversations-1";
@@ -23,8 +25,10 @@ export function download(conversations) {
  */
 export function parse(text) {
   try {
-    const file = JSON.parse(text);
-    if (file.format === format) return file.conversations.map(conversationOf).reverse();
+    // A tab of an earlier release exports the records as they are stored, with those of shared texts.
+    const texts = new Map(JSON.parse(text).conversations.map((/** @type {any} */ record) => [record.id, record.text]));
+    const file = JSON.parse(text, reviver((id) => texts.get(id) ?? {}));
+    if (file.format === format) return file.conversations.filter((/** @type {any} */ { id }) => !isText(id)).map(conversationOf).reverse();
   } catch {
     // The message below covers every way in which a file can be wrong.
   }

@@ -9,8 +9,8 @@
 // A browser that quits gives a page no time to save, so a reply is stored as it comes. It goes under a second key, since
 // rewriting the conversation that often would race with other tabs. load adds it to its turn, so save keeps it there too.
 
-import { isLeftOut, kept } from "./branches.js";
-import { revive, shared, sweep } from "./texts.js";
+import { familyOf, isLeftOut, kept } from "./branches.js";
+import { isRoomy, isText, revive, shared, sweep } from "./texts.js";
 
 const prefix = "conversation ";
 const unfinishedPrefix = "unfinished ";
@@ -18,6 +18,12 @@ const unfinishedPrefix = "unfinished ";
 export const newId = () => crypto.getRandomValues(new Uint32Array(2)).join("-");
 
 export const create = (model, settings) => ({ id: newId(), model, settings, turns: [] });
+
+// idIn returns the id of the conversation that is stored under a key, if any is.
+function idIn(key) {
+  const id = key?.startsWith(prefix) ? key.slice(prefix.length) : undefined;
+  return id !== undefined && !isText(id) ? id : undefined;
+}
 
 const loadUnfinished = (id) => JSON.parse(localStorage.getItem(unfinishedPrefix + id));
 
@@ -41,7 +47,7 @@ export function remove(id) {
 export const isAboutUnfinished = ({ key }) => Boolean(key?.startsWith(unfinishedPrefix));
 
 // deletedBy returns the id of the conversation that a storage event has deleted, if any.
-export const deletedBy = ({ key, newValue }) => (key?.startsWith(prefix) && newValue === null ? key.slice(prefix.length) : undefined);
+export const deletedBy = ({ key, newValue }) => (newValue === null ? idIn(key) : undefined);
 
 // lead is positive if a is a later state of a turn than b is, and negative if it is an earlier one.
 function lead(a, b) {
@@ -92,10 +98,11 @@ function write(id, text) {
 
 // serialised returns a conversation's text, in which its files, and the turns that it may have from another branch, are shared.
 function serialised(conversation, mayAdd) {
+  const share = (text) => shared(text, familyOf(conversation), mayAdd);
   const turns = conversation.turns.map((turn, i, { length }) => {
-    const files = turn.files?.map((file) => ({ ...file, text: shared(file.text, mayAdd), picture: shared(file.picture, mayAdd) }));
+    const files = turn.files?.map((file) => ({ ...file, text: share(file.text), picture: share(file.picture) }));
     const mayBeCopy = conversation.family && i < length - 1 && !turn.replyId;
-    const texts = (mayBeCopy ? ["prompt", "content", "reasoning"] : []).map((name) => [name, shared(turn[name], mayAdd)]);
+    const texts = (mayBeCopy ? ["prompt", "content", "reasoning"] : []).map((name) => [name, share(turn[name])]);
     return { ...turn, files, ...Object.fromEntries(texts) };
   });
   return JSON.stringify({ ...conversation, turns });
@@ -107,7 +114,7 @@ export function save(conversation, live) {
   const savedAt = Math.max(Date.now(), (stored?.savedAt ?? 0) + 1);
   const next = { ...conversation, turns: merged(conversation, stored), savedAt };
   try {
-    write(conversation.id, serialised(next, true));
+    write(conversation.id, serialised(next, !isRoomy(JSON.stringify(next).length)));
   } catch {
     // Moving a text to a key of its own takes twice its room for a moment, so it may fit where it is.
     sweep();
@@ -134,7 +141,7 @@ export function saveUnfinished(id, { prompt, files, earlier, ...reply }) {
 
 // all returns every saved conversation, newest first.
 export function all() {
-  const ids = Object.keys(localStorage).filter((key) => key.startsWith(prefix)).map((key) => key.slice(prefix.length));
+  const ids = Object.keys(localStorage).map(idIn).filter((id) => id !== undefined);
   return ids.map(load).sort((a, b) => b.savedAt - a.savedAt);
 }
 

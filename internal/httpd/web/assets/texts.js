@@ -1,49 +1,79 @@
-// This module stores each long text once, however many branches have it. A stored conversation has { stored: KEY } in its place.
+// This module stores each long text of a family once, however many branches have it. A stored conversation has { stored: ID } in its place.
+//
+// A tab that has stayed open since an earlier release cannot follow those, so texts stay in place while there is much room. And each
+// text's record passes for a branch of its family, so that such a tab exports it, and deletes it, with the rest.
 
-const prefix = "text ";
-// minLength is the length from which a text is worth a key of its own.
+const keyPrefix = "conversation ";
+const idPrefix = "text ";
+// minLength is the length from which a text is worth a record of its own.
 const minLength = 1000;
+// roomyLength is how many characters may be stored before texts are shared. Browsers allow five times as many.
+const roomyLength = 1e6;
 
 /**
- * keyFor returns the key that has a text, or else the free one that it would get.
- * @param {string} text
+ * isText returns whether a record is that of a text, and no conversation.
+ * @param {string} id
  */
-function keyFor(text) {
+export const isText = (id) => id.startsWith(idPrefix);
+
+/** @type {(id: string) => string | undefined} */
+const storedText = (id) => JSON.parse(localStorage.getItem(keyPrefix + id) ?? "{}").text;
+
+/**
+ * isRoomy returns whether so many more characters can be stored without sharing.
+ * @param {number} length
+ */
+export const isRoomy = (length) => Object.values(localStorage).reduce((sum, value) => sum + value.length, length) <= roomyLength;
+
+/**
+ * idFor returns the id of the record that has a text, or else the free one that it would get.
+ * @param {string} text
+ * @param {string} family
+ */
+function idFor(text, family) {
   let hash = 0;
   for (let i = 0; i < text.length; i++) hash = (Math.imul(hash, 31) + text.charCodeAt(i)) >>> 0;
   for (; ; hash++) {
-    const key = `${prefix}${text.length}-${hash}`;
-    if ((localStorage.getItem(key) ?? text) === text) return key;
+    const id = `${idPrefix}${text.length}-${hash} of ${family}`;
+    if ((storedText(id) ?? text) === text) return id;
   }
 }
 
 /**
  * shared returns what to store in a text's place. It throws if the browser's storage is full.
  * @param {string | undefined} text
- * @param {boolean} mayAdd is whether a text that has no key yet gets one.
+ * @param {string} family
+ * @param {boolean} mayAdd is whether a text that has no record yet gets one.
  */
-export function shared(text, mayAdd) {
+export function shared(text, family, mayAdd) {
   if (!text || text.length < minLength) return text;
-  const key = keyFor(text);
-  if (localStorage.getItem(key) === null) {
+  const id = idFor(text, family);
+  if (localStorage.getItem(keyPrefix + id) === null) {
     if (!mayAdd) return text;
-    localStorage.setItem(key, text);
+    const turns = [{ id, prompt: "Kestrel has been upgraded, so reload this page.", content: "", reasoning: "" }];
+    localStorage.setItem(keyPrefix + id, JSON.stringify({ id, family, branchedAt: Date.now(), savedAt: 0, model: "", settings: {}, turns, text }));
   }
-  return { stored: key };
+  // Without toString, an earlier release's tab fails where it would send "[object Object]" to the model.
+  return { stored: id, toString: null };
 }
 
 /**
- * revive is the reviver for JSON.parse that puts each text back in its place.
- * @param {string} _
- * @param {any} value
+ * reviver returns a reviver for JSON.parse that puts each text back in its place.
+ * @param {(id: string) => unknown} lookUp returns the text of a record.
+ * @returns {(key: string, value: any) => any}
  */
-export const revive = (_, value) => (value?.stored?.startsWith(prefix) ? (localStorage.getItem(value.stored) ?? "") : value);
+export const reviver = (lookUp) => (_, value) => (typeof value?.stored === "string" ? lookUp(value.stored) : value);
+
+/** revive is the reviver for what is in the browser's storage. */
+export const revive = reviver((id) => storedText(id) ?? "");
 
 /** sweep deletes the texts to which nothing refers. */
 export function sweep() {
   const keys = Object.keys(localStorage);
-  const users = keys.filter((key) => !key.startsWith(prefix)).map((key) => localStorage.getItem(key) ?? "");
-  for (const key of keys) {
-    if (key.startsWith(prefix) && !users.some((user) => user.includes(`{"stored":"${key}"}`))) localStorage.removeItem(key);
+  const texts = keys.filter((key) => key.startsWith(keyPrefix + idPrefix));
+  const users = keys.filter((key) => !texts.includes(key)).map((key) => localStorage.getItem(key) ?? "");
+  for (const key of texts) {
+    const reference = `{"stored":${JSON.stringify(key.slice(keyPrefix.length))}`;
+    if (!users.some((user) => user.includes(reference))) localStorage.removeItem(key);
   }
 }
