@@ -3,6 +3,7 @@ module github.com/kestrel-commons/kestrel
 go 1.26.0
 
 require (
+	filippo.io/edwards25519 v1.2.0
 	github.com/BurntSushi/toml v1.6.0
 	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/apernet/quic-go v0.63.1-0.20261004180939-a10df75c260c

@@ -32,14 +32,14 @@ Such a folder counts as behind. If it has only followed, `--stolen` and `catch-u
 
 ## The rules beside it
 
-- **Taking away never creates, and does not pass for success if the power may remain.** Asking for a flag at each new name while nameless invites exist was rejected, since donors from `enrol --present` are nameless for good, and so is everybody on a successor's machine. [Lost names are recognised by tags](bugs/unenrolled-donor-goes-on-counting-after-a-restore.md) instead.
+- **Taking away never creates, and does not pass for success if the power may remain.** Asking for a flag at each new name while nameless invites exist was rejected, since donors from `enrol --present` are nameless for good. [Lost names are recognised by tags](bugs/unenrolled-donor-goes-on-counting-after-a-restore.md) instead.
 - **A publisher is trusted with her own names only.** Bounds for each publisher do not add up, so the shared lists are bounded for all publishers together.
 - **Nothing is signed that members cannot read.** Every envelope is verified before it is saved. Leaving protocol 14 behind needs consent only if such a member is online, or nobody can say: a flag in every large swarm would have broken scripts where no such member ever was. One that is away is told to upgrade when it returns.
 
 ## What a review raised, and was not built
 
 - `catch-up` becomes a reflex, and then accepts a thief's changes. Nothing can tell those from the operator's. It does refuse a catalogue that leaves no room for the answer to a theft.
-- `--stolen` in an old backup could keep the swarm's removals of seeds and enrolments. But a thief who unenrols everybody makes every stranger count, so it keeps none, and says what to check.
+- `--stolen` in an old backup could keep the swarm's unenrolments, as it does [its removals of seeds and publishers](bugs/stolen-in-a-backup-lists-a-removed-seed.md). But a thief who unenrols everybody makes every stranger count, so it keeps none, and says what to check.
 - A backup cannot outbid a takeover that lies more than one appointment ahead, unless the server has heard of it.
 
 ## The walk

@@ -24,7 +24,7 @@ A seed with a new id signs itself in once a tracker has caught up, or after 40 s
 
 ## Which seed
 
-The operator's seed is the first in the catalogue, one at its address, or one on the first tracker's machine. A spare has a copy of the folder and its key, and hears of changes only from the swarm. Three rules were built before this one.
+The operator's seed is the first in the catalogue, one at its address, or one on the first tracker's machine. A new seed [takes the first place if the server is gone](bugs/server-that-moves-to-its-second-tracker-confirms-nothing.md). A spare has a copy of the folder and its key, and hears of changes only from the swarm. Three rules were built before this one.
 
 | rule | why it failed |
 |---|---|

@@ -33,6 +33,9 @@ tracker. If the swarm has declared a theft since the backup, only --keep swarm i
 keeps the trackers that you have added. If the swarm itself has split, catch-up prints a name for each side,
 which --keep takes too.
 
+If the folder is over 256 changes old, the swarm may have undone its last changes, or never have had them.
+Catch-up then lists those, and --keep all makes them again.
+
 Changes that were signed with a key which rotate-key has retired are taken only with --keep both or --keep
 swarm. Dismiss them with --keep mine.
 
@@ -86,7 +89,7 @@ with --dry-run first, and if they are not yours, run kestrel rotate-key --stolen
 		},
 	}
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "print the changes, and do not make them")
-	cmd.Flags().StringVar((*string)(&keep), "keep", "", "whose changes to keep: `both`, mine or swarm (default both, without those of a retired key)")
+	cmd.Flags().StringVar((*string)(&keep), "keep", "", "whose changes to keep: `both`, all, mine or swarm (default both, without those of a retired key)")
 	cmd.Flags().StringArrayVar(&keepReleases, "keep-release", nil, "keep the release of this `model`, if catch-up asks about it")
 	cmd.Flags().StringArrayVar(&undoReleases, "undo-release", nil, "take back the release of this `model`, if catch-up asks about it")
 	root.declare(cmd)

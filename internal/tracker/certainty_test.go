@@ -39,7 +39,7 @@ func TestASpareSeedIsNotTheOperators(t *testing.T) {
 		SeedAddrs: map[wire.PeerID]string{first: "server:4101", spare: "spare:4101", rekeyed: "server:4101", moved: "new:4101"},
 	}
 	for id, want := range map[wire.PeerID]bool{first: true, spare: false, rekeyed: true, moved: true} {
-		if got := isOperatorsSeed(c, id); got != want {
+		if got := c.IsOperatorsSeed(id); got != want {
 			t.Errorf("the seed at %s is the operator's: %v", c.SeedAddrs[id], got)
 		}
 	}

@@ -1,12 +1,8 @@
 package tracker
 
 import (
-	"net"
-	"slices"
-	"strings"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -88,7 +84,7 @@ func (t *Tracker) confirmCatalog(now time.Time) {
 		caughtUp: t.state.Ready, networks: t.index.Counted().Networks(), enrolled: t.enrolled, takenOver: c.Appointment != nil,
 	}
 	for seed := range t.index.Seeds() {
-		w.seed = w.seed || (isOperatorsSeed(c, seed.ID) && t.sessions[seed.ID].version <= t.state.CatalogVersion)
+		w.seed = w.seed || (c.IsOperatorsSeed(seed.ID) && t.sessions[seed.ID].version <= t.state.CatalogVersion)
 	}
 	for _, p := range t.index.Donors() {
 		if p.Quiet() {
@@ -104,18 +100,6 @@ func (t *Tracker) confirmCatalog(now time.Time) {
 	t.setConfirmed(t.certainty.sure(now, w) && unrivalled && !outdated)
 	t.certainty.hasBeenSure = t.certainty.hasBeenSure || t.state.CatalogConfirmed
 	t.tellOfConfirmation()
-}
-
-// isOperatorsSeed reports whether a seed has the address of the first in the catalogue, or is on the first tracker's machine.
-// Any other is a spare, which hears of the operator's changes only from the swarm.
-func isOperatorsSeed(c catalog.Catalog, id wire.PeerID) bool {
-	addr := c.SeedAddrs[id]
-	host, _, err := net.SplitHostPort(addr)
-	isOnSeedsMachine := func(trackerAddr string) bool {
-		return err == nil && strings.HasPrefix(trackerAddr, net.JoinHostPort(host, ""))
-	}
-	isFirst := len(c.Seeds) > 0 && addr == c.SeedAddrs[c.Seeds[0]]
-	return isFirst || (len(c.Trackers) > 0 && slices.ContainsFunc(c.Trackers[0].Addrs, isOnSeedsMachine))
 }
 
 // tellOfConfirmation feeds Confirmations. It must be called whenever the state's version changes, or becomes confirmed.

@@ -1,21 +1,17 @@
-# A server that is restored on its second tracker's machine confirms nothing
+# A server that was restored on its second tracker's machine confirmed nothing
 
-**Open.**
+**Fixed.** No release had it.
 
 **Found by** an outside test of the fixes.
 
-**Class.** Availability. A regression: ed313c81 confirms within 30 s.
+**How it showed.** The server died. The operator restored `operator/` on the machine of the second tracker, and started `host` there, with a new seed key. No reply was confirmed in 170 s, and nothing said why.
 
-**Promise.** With the operator's tracker and seed up, the catalogue is confirmed.
+**Cause.** Only [the first seed, or one beside the first tracker](../when-a-catalogue-is-confirmed.md#which-seed), confirms a catalogue, and both were the dead server's.
 
-**Trigger.** The server dies. The operator restores operator/ on the machine of the second tracker, and starts `host` there. The seed has a new key and address. Three donors, none enrolled.
+**Fix.** A new seed that `host` starts beside a later tracker signs itself in first, if neither the first tracker nor the first seed answers. A spare is set up while the server runs. The first reply was then confirmed within 30 s. Whenever `host` takes its seed for a spare, the log gives the command that removes the first.
 
-**How it shows.** No reply is confirmed in 170 s, and /healthz has no problem.
+Deciding this at every start was rejected, since [a spare that restarts while it is cut off](restarted-second-site-confirms-a-replaced-version.md) would become the server.
 
-**Control.** After `kestrel seeds --remove` of the dead seed, replies are confirmed. Nothing tells the operator to run that.
+**Cost.** A spare that is first started with `host` during an outage counts as the server, as every seed did in ed313c81, until its key is removed. An operator who moves to a spare that was listed before must still remove the dead seed.
 
-**Cause.** `isOperatorsSeed` (tracker/confirm.go) knows only the first seed and the first tracker, and both are the dead server's.
-
-**Suggested fix.** Have `host` name the remedy when its own seed does not count as the operator's.
-
-**Test.** The script of this name in `test/outside/open` is expected to fail.
+**Test.** `TestASeedBesideALaterTrackerComesFirstOnlyIfTheServerIsGone`.

@@ -40,6 +40,19 @@ func formerSeed(dir datadir.Dir, c catalog.Catalog, id wire.PeerID) wire.PeerID 
 	return wire.PeerID{}
 }
 
+// outlivesServer reports whether a new seed runs beside a later tracker, while neither the first tracker nor the first seed answers.
+// The operator has then moved here, since a spare is set up while the server runs.
+func outlivesServer(ctx context.Context, c catalog.Catalog, id wire.PeerID, cfg node.Config, swarm *datadir.Copies) bool {
+	besideLater := slices.IndexFunc(c.Trackers, func(t wire.Peer) bool { return t.ID == cfg.BesideTracker }) > 0
+	if !besideLater || len(c.Seeds) == 0 || slices.Contains(c.Seeds, id) {
+		return false
+	}
+	swarm.Collect()
+	answering := swarm.Trackers() // During a pause none is asked, so none answers.
+	isFirst := func(t wire.Peer) bool { return t.ID == c.Trackers[0].ID }
+	return len(answering) > 0 && !slices.ContainsFunc(answering, isFirst) && !answersAt(ctx, c.SeedAddrs[c.Seeds[0]])
+}
+
 // answersAt reports whether anything accepts connections at an address.
 func answersAt(ctx context.Context, addr string) bool {
 	dialer := net.Dialer{Timeout: 3 * time.Second}

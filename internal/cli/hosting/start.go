@@ -145,9 +145,14 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 				cfg.Log.Warn("this is taken for a second seed, so the first stays listed and trusted; if that is gone, remove it",
 					"command", fmt.Sprintf("kestrel seeds --remove %x", formerly[:]))
 			}
-			if err := folder.ListSeed(id, replaced, advertise); err != nil {
+			isServer := formerly == wire.PeerID{} && outlivesServer(ctx, c, id, cfg, swarm)
+			if err := publish.ListSeedAs(folder, id, replaced, advertise, isServer); err != nil {
 				return fmt.Errorf("cannot add this seed to the swarm's catalogue: %w", err)
 			}
+		}
+		if listed, err := folder.Catalog(); err == nil && isHost && !listed.IsOperatorsSeed(id) {
+			cfg.Log.Warn("this seed is taken for a spare, whose word confirms no catalogue; if the first server is gone for good, remove its seed",
+				"command", fmt.Sprintf("kestrel seeds --remove %x", listed.Seeds[0][:]))
 		}
 		dir.SetLastSeed(id)
 		if byHand != "" {

@@ -3,6 +3,8 @@ package hosting
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -52,6 +54,44 @@ func TestARemovedTrackersCatalogueHoldsNoModelBack(t *testing.T) {
 	folder = folder.WithCopies(func() []publish.Copy { return append([]publish.Copy(nil), saved...) })
 	if _, heldBack, err := Interim(t.Context(), dir, folder); err != nil || heldBack != nil {
 		t.Errorf("got %v, and the swarm goes back to its earlier %v", err, heldBack)
+	}
+}
+
+func TestASeedBesideALaterTrackerComesFirstOnlyIfTheServerIsGone(t *testing.T) {
+	for _, serverRuns := range []bool{true, false} {
+		firstSeed, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer firstSeed.Close()
+		seedAddr := "127.0.0.1:2"
+		if serverRuns {
+			seedAddr = firstSeed.Addr().String()
+		}
+		dir := datadir.Dir(t.TempDir())
+		folder, initErr := publish.InitClosed(dir.Operator(), []wire.Peer{trackerAt(wire.PeerID{1}, "127.0.0.2:1")}, wire.PeerID{2}, seedAddr, true)
+		if initErr != nil {
+			t.Fatal(initErr)
+		}
+		invite, _ := folder.Invite()
+		tracker, err := StartTracker(t.Context(), node.Config{DataDir: dir.Node(wire.Tracker), Invite: invite, Listen: "127.0.0.1:0"}, false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer tracker.Close()
+		later := trackerAt(tracker.Self().ID, fmt.Sprint("127.0.0.1:", tracker.Host().Port()))
+		if err := folder.SetTrackers([]wire.Peer{trackerAt(wire.PeerID{1}, "127.0.0.2:1"), later}); err != nil {
+			t.Fatal(err)
+		}
+		cfg := node.Config{DataDir: dir.Node(wire.Seed), OperatorDir: dir.Operator(), Listen: "127.0.0.1:0", BesideTracker: later.ID}
+		seed, err := StartSeed(t.Context(), dir, cfg, "second.example:4101")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer seed.Close()
+		if c, _ := folder.Catalog(); len(c.Seeds) != 2 || c.IsOperatorsSeed(seed.Self().ID) == serverRuns {
+			t.Errorf("the server runs: %v, and the seeds are %v, of which %v is new", serverRuns, c.Seeds, seed.Self().ID)
+		}
 	}
 }
 

@@ -122,6 +122,12 @@ type Catalog struct {
 	// would pass for the first one, which the swarm may have undone since.
 	Nonce string `json:"nonce,omitempty"`
 
+	// AskedBy is the key of the publisher's invite for which this change was signed, or zero if it is the operator's.
+	AskedBy Key `json:"asked_by,omitzero"`
+
+	// SealedTagKey is the secret behind NameTags, which only the Successor can decrypt.
+	SealedTagKey []byte `json:"sealed_tag_key,omitempty"`
+
 	// Charter is the decoded content of SealedCharter, which is the charter as the root key signed
 	// it. SetCharter sets both.
 	Charter       `json:"-"`

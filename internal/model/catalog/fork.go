@@ -34,11 +34,16 @@ func (c Catalog) HasDismissedPublisherOf(m Model, other, base Catalog) bool {
 	for _, side := range []Catalog{other, base} {
 		for ticket := range side.Publishers {
 			if ticket.String() == m.Publisher {
-				return c.Revokes(ticket) || (base.MayPublish(ticket, m.Name) && !c.MayPublish(ticket, m.Name))
+				return c.HasDismissed(ticket, m.Name, base)
 			}
 		}
 	}
 	return false
+}
+
+// HasDismissed reports whether c has revoked a publisher's invite, or has taken a name from it since base. The zero key is no publisher's.
+func (c Catalog) HasDismissed(ticket Key, name string, base Catalog) bool {
+	return ticket != Key{} && (c.Revokes(ticket) || (base.MayPublish(ticket, name) && !c.MayPublish(ticket, name)))
 }
 
 // RetiredBy returns the released versions that a conflicting catalogue has withdrawn, replaced or dropped since base, at which the

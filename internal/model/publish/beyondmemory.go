@@ -12,14 +12,15 @@ import (
 //
 // The swarm has had every change up to the last agreed version, and none that was signed since the restore. Those in between may never
 // have gone out, or the swarm may have undone them. If that makes a difference, the operator must say which.
-func (d *draft) assumeFork(theirs catalog.Catalog, keep Side) error {
+func assumeFork(d *draft, theirs catalog.Catalog, keep Side) error {
 	h := d.folder.History
-	latest, found := h.commonAncestor(d.parent, theirs, d.restored)
-	if keep == Mine || !found || theirs.DescendsFrom(latest.Stamp()) {
+	restored, found := h.commonAncestor(d.parent, theirs, d.restored)
+	if keep == Mine || !found || theirs.DescendsFrom(restored.Stamp()) {
 		return nil
 	}
 	earliest := h.lastUpTo(d.parent, d.milestones.Agreed)
-	if hasBeenInTouch := !d.unconfirmed || latest.Version < earliest.Version; hasBeenInTouch {
+	latest := restored
+	if hasBeenInTouch := !d.unconfirmed || restored.Version < earliest.Version; hasBeenInTouch {
 		latest = d.parent
 	}
 	doubtful := lackedBy(theirs, earliest, latest)
@@ -28,10 +29,14 @@ func (d *draft) assumeFork(theirs catalog.Catalog, keep Side) error {
 		d.restored = latest.Stamp()
 	case keep == Unchosen:
 		return fmt.Errorf("this folder is over %d changes old, so nothing shows whether the swarm has undone these changes of the folder's, or has never had them:\n  %s\n"+
-			"Keep them with `kestrel catch-up --keep both`, or take the swarm's catalogue with `kestrel catch-up --keep swarm`; --dry-run shows what either would change",
-			catalog.MaxAncestors, strings.Join(doubtful, "\n  "))
-	default:
+			"Make them again with `kestrel catch-up --keep all`. Or keep only what was signed here since the folder was restored or copied, with --keep both; "+
+			"--dry-run shows what either would change", catalog.MaxAncestors, strings.Join(doubtful, "\n  "))
+	case keep == All, restored.Version < earliest.Version:
 		d.restored = earliest.Stamp()
+	default:
+		if left := lackedBy(theirs, earliest, restored); len(left) > 0 {
+			d.conflicts = append(d.conflicts, "These changes came with the folder, and are left out, since the swarm may have undone them:\n  "+strings.Join(left, "\n  "))
+		}
 	}
 	return nil
 }

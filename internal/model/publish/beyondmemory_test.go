@@ -42,17 +42,18 @@ func TestAFolderThatTheSwarmNoLongerNamesLosesNothingUnasked(t *testing.T) {
 	if c := catchUpAsking(backUp(t, snapshot), "", Unchosen); c.Stamp() != theirs.Stamp() {
 		t.Errorf("an ordinary backup has changed %q", changes(theirs, c))
 	}
-	if c := catchUpAsking(beforeBan, "- ban of 10.0.0.0/8", Swarms); len(c.BannedNetworks) != 1 {
-		t.Error("a backup has lifted a ban a second time")
+	check(t, beforeBan.Ban(nil, networks("12.0.0.0/8")))
+	if c := catchUpAsking(beforeBan, "- ban of 10.0.0.0/8", Both); len(c.BannedNetworks) != 2 {
+		t.Error("a backup has lifted a ban a second time, or has lost one from after its restore")
 	}
 
 	check(t, snapshot.Withdraw("replaced"))
-	if c := catchUpAsking(backUp(t, snapshot), "+ withdrawal of replaced", Both); !c.Withdraws(replaced) {
+	if c := catchUpAsking(backUp(t, snapshot), "+ withdrawal of replaced", All); !c.Withdraws(replaced) {
 		t.Error("a version that the swarm has only replaced is not withdrawn")
 	}
 	check(t, snapshot.Withdraw("bad"), snapshot.Ban(nil, networks("11.0.0.0/8")))
 	added := publishTiny(t, snapshot, "new", 4)
-	c := catchUpAsking(backUp(t, snapshot), "- model bad", Both)
+	c := catchUpAsking(backUp(t, snapshot), "- model bad", All)
 	_, listed := c.Named("bad")
 	if listed || versionOf(c, "new") != added || len(c.BannedNetworks) != 2 || c.EnrolledInvites() != len(donors) || !c.Follows(theirs) {
 		t.Errorf("a copy of the snapshot has changed %q", changes(theirs, c))

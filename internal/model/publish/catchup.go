@@ -23,6 +23,8 @@ const (
 	Both     Side = "both"
 	Mine     Side = "mine"
 	Swarms   Side = "swarm"
+	// All is like Both, but also repeats the changes that a very old folder may never have sent. See assumeFork.
+	All Side = "all"
 )
 
 // dismisses reports whether the changes of the copy at an index are left out. The swarm's copy comes first.
@@ -76,9 +78,9 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (CaughtUp, error) {
 
 func catchUp(f *Folder, keep Side, dryRun bool) (done CaughtUp, _ error) {
 	var named catalog.Stamp
-	if !slices.Contains([]Side{Unchosen, Both, Mine, Swarms}, keep) {
+	if !slices.Contains([]Side{Unchosen, Both, All, Mine, Swarms}, keep) {
 		if named.UnmarshalText([]byte(keep)) != nil {
-			return done, errors.New("--keep takes both, mine or swarm, or a side of a split swarm as catch-up has printed it")
+			return done, errors.New("--keep takes both, all, mine or swarm, or a side of a split swarm as catch-up has printed it")
 		}
 		keep = Swarms
 	}
@@ -109,7 +111,7 @@ func catchUp(f *Folder, keep Side, dryRun bool) (done CaughtUp, _ error) {
 			}
 		}
 		wasRestored := d.restored != catalog.Stamp{}
-		if err := d.assumeFork(ahead[0].Catalog, keep); err != nil {
+		if err := assumeFork(d, ahead[0].Catalog, keep); err != nil {
 			return err
 		}
 		d.milestones.Agreed = oldest
@@ -286,6 +288,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 			joined.Retired = d.withoutLateCancellations(joined.Retired, theirs.Catalog)
 		}
 		if keepsBoth := keep != Mine && keep != Swarms; keepsBoth {
+			joined = revertDismissedWithdrawals(d, parted, joined, theirs.Catalog)
 			theirs.Retired = d.settleDropped(parted, joined, theirs.Catalog)
 			d.withdrawUnauthorised(parted, joined, &theirs.Catalog)
 			d.withdrawUnauthorised(parted, theirs.Catalog, &joined)

@@ -75,7 +75,7 @@ func updateOnce(f *Folder, edit func(*draft) error) error {
 		someRefuse = len(aheadOf(d.parent, copies)) > 0
 		d.confirmed = confirms(copies, d.parent)
 		// A publisher's own donors can make a tracker sure, so that publisher must not be able to push a fork off the list of ancestors.
-		if !f.forPublisher || len(d.MoreAncestors) >= catalog.MaxMoreAncestors {
+		if f.askedBy == (catalog.Key{}) || len(d.MoreAncestors) >= catalog.MaxMoreAncestors {
 			d.milestones.Agreed = max(d.milestones.Agreed, latestAgreed(copies, d.parent))
 		}
 		d.SetParentsSince(d.milestones.Agreed, d.parent)
@@ -163,6 +163,8 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		}
 		d.foldRevokedBatches()
 		d.forgetOldRevocations()
+		d.AskedBy = f.askedBy
+		handOverNames(d)
 		d.dropNameTags()
 		d.precautions.keepThoseIn(d.Catalog)
 		d.noteWithdrawals(d.parent)

@@ -75,8 +75,8 @@ type Folder struct {
 	warn func(error)
 	// consent holds what WithConsent was given.
 	consent func(reason error) error
-	// forPublisher means that a publisher has asked for the changes, and not the operator.
-	forPublisher bool
+	// askedBy is the invite of the publisher who has asked for the changes, or zero if the operator has.
+	askedBy catalog.Key
 	// releaseStands holds what WithReleases was given.
 	releaseStands map[string]bool
 }

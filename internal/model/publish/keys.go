@@ -146,6 +146,15 @@ func (f *Folder) RotateStolenKey() error {
 		}
 		d.noteDisowned(aheadOf(d.parent, copies))
 		charter := d.charterAfterTheft(copies)
+		if d.unconfirmed {
+			for _, theirs := range aheadOf(d.parent, copies) {
+				base, found := f.History.commonAncestor(d.parent, theirs.Catalog, d.restored)
+				if !found {
+					base = d.parent
+				}
+				keepDismissals(d, base, theirs.Catalog, charter)
+			}
+		}
 		if len(d.parent.Thefts) == 0 {
 			// 82c33128 listed a donor's revoked id only among the other keys, which after a theft no longer shuts it out.
 			named := slices.Collect(maps.Keys(f.InviteNames()))

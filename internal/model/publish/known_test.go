@@ -2,6 +2,7 @@ package publish
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 
@@ -25,36 +26,15 @@ func TestAReplacementWaitsForItsFileBesideASecondSeed(t *testing.T) {
 	knownbug.Shows(t, "second-seed-lets-a-fileless-replacement-out", err, "without its file")
 }
 
-func TestAJoinUndoesTheWithdrawalOfARevokedPublisher(t *testing.T) {
-	f := newPublicFolder(t)
-	publishTiny(t, f, "m", 1)
-	ticket := must(AllowPublisher(f, "alice", []string{"m"})).Ticket.Key()
-	swarm := backUp(t, f)
-	check(t, swarm.Revoke("alice"), Submit(f, ticket, Submission{Action: Withdraw, Entry: catalog.Model{Name: "m"}}))
-	_, err := hearing(f, swarm).CatchUp(Unchosen, false)
-	if _, listed := must(f.Catalog()).Named("m"); err == nil && !listed {
-		err = errors.New("her withdrawal stands")
-	}
-	knownbug.Shows(t, "revoked-publishers-withdrawal-outlasts-a-join", err, "her withdrawal stands")
-}
-
-func TestTheAnswerToATheftInABackupListsNoRemovedSeed(t *testing.T) {
+func TestRevokingANameFromALostBatchEndsTheEarlierInviteOrFails(t *testing.T) {
 	swarm := newPublicFolder(t)
-	removed := wire.PeerID{3}
-	check(t, swarm.ListSeed(removed, wire.PeerID{}, "second.example:1"))
 	f := backUp(t, swarm)
-	check(t, swarm.RemoveSeed(removed))
-	err := hearing(f, swarm).RotateStolenKey()
-	if err == nil && must(f.Catalog()).IsOperator(removed) {
-		err = errors.New("the seed is trusted again")
+	names := []string{"bob"}
+	for i := range maxSinglyEnrolled {
+		names = append(names, fmt.Sprint("donor", i))
 	}
-	knownbug.Shows(t, "stolen-in-a-backup-lists-a-removed-seed", err, "trusted again")
-}
-
-func TestRevokingANameThatASuccessorHasUsedAgainEndsTheEarlierInviteOrFails(t *testing.T) {
-	swarm := newPublicFolder(t)
-	first := must(swarm.NamedInvite("bob")).Ticket.Key()
-	f := must(takeOver(t, swarm, appointed(t, swarm)))
+	first := must(swarm.EnrolAll(names))[0].Ticket.Key()
+	must(hearing(f, swarm).CatchUp(Unchosen, false))
 	must(f.NamedInvite("bob"))
 	var err error
 	if f.Revoke("bob") == nil && CheckNoNamesake(f, "bob", false, catalog.Catalog.Lists) == nil && must(f.Catalog()).Honours(first) {

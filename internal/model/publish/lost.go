@@ -14,7 +14,7 @@ import (
 
 // An invite that was made after a backup, or before a takeover, has no ticket in the folder, and so no name. If its name is used again,
 // that stands for a second invite, and to take a power from that one takes none from the first. Most such names are
-// recognised by their tags. This file is for the rest: those of a batch, of an earlier build, and of a successor's predecessor.
+// recognised by their tags. This file is for the rest: those of a batch, and of an earlier build.
 
 // lostFile, among the tickets, holds a lostNames.
 const lostFile = "lost.json"
@@ -65,7 +65,7 @@ func (d *draft) prepareNewNames() error {
 	taken := tags.byTag(d.Catalog)
 	for _, name := range names {
 		if lost := taken[tags.tag(name)]; len(lost) > 0 {
-			return fmt.Errorf("the invite %q, whose key is %v, was made after this folder's backup. It still works, but cannot be printed; "+
+			return fmt.Errorf("the invite %q, whose key is %v, was made after this folder's backup, or before a takeover. It still works, but cannot be printed; "+
 				"leave that name out, or run `kestrel invite --revoke %[1]s` and make it again", name, lost[0])
 		}
 		if key := d.newNames[name]; len(tags) > 0 && d.EntryOf(key) == key {

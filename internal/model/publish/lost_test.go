@@ -27,7 +27,9 @@ func TestARestoredFolderRecognisesTheNamesThatItHasLost(t *testing.T) {
 func TestTakingAPowerFromANameThatASuccessorHasUsedAgainDoesNotPassForSuccess(t *testing.T) {
 	swarm := newPublicFolder(t)
 	first := must(swarm.Enrol("bob")).Ticket.Key()
-	f := must(takeOver(t, swarm, appointed(t, swarm)))
+	key := appointed(t, swarm)
+	dropTags(t, swarm)
+	f := must(takeOver(t, swarm, key))
 	must(f.Enrol("bob"))
 	check(t, f.Unenrol("bob"))
 	if CheckNoNamesake(f, "bob", true, catalog.Catalog.IsEnrolled) == nil {

@@ -14,7 +14,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 )
 
-// The catalogue tags each named invite, so that a restored folder recognises the name of one that was made after its backup.
+// The catalogue tags each named invite, so that a restored folder recognises the name of one that was made after its backup,
+// and a successor those from before the takeover.
 
 const (
 	// tagKeyFile, among the tickets, holds the secret of a tagKey.
@@ -33,9 +34,16 @@ func (t ticketDir) tagKey() tagKey {
 
 // makeTagKey gives the folder a tagKey, unless it has one. The caller must hold the folder's lock.
 func (t ticketDir) makeTagKey() {
-	if len(t.tagKey()) == 0 && durable.Mkdir(string(t), 0o700) == nil {
-		_ = durable.WriteFile(filepath.Join(string(t), tagKeyFile), []byte(rand.Text()), 0o600) // The next change tries again.
+	if len(t.tagKey()) == 0 {
+		_ = t.saveTagKey(tagKey(rand.Text())) // The next change tries again.
 	}
+}
+
+func (t ticketDir) saveTagKey(k tagKey) error {
+	if err := durable.Mkdir(string(t), 0o700); err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(string(t), tagKeyFile), k, 0o600)
 }
 
 func (k tagKey) sum(text string, bytes int) string {

@@ -98,7 +98,7 @@ type Submission struct {
 func Submit(f *Folder, ticket catalog.Key, s Submission) error {
 	name := s.Entry.Name
 	allowed := *f
-	allowed.forPublisher = true
+	allowed.askedBy = ticket
 	allowed.consent = func(reason error) error {
 		return fmt.Errorf("%w, and only the operator can decide to go on without them", reason)
 	}

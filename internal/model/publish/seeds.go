@@ -30,12 +30,20 @@ func (f *Folder) SetSeeds(seeds []wire.PeerID) error {
 // alike. It is given the address of the first seed, which newcomers need in the first case. In the
 // second it costs a failed dial, because a handshake checks the id.
 func (f *Folder) ListSeed(id, formerly wire.PeerID, addr string) error {
+	return ListSeedAs(f, id, formerly, addr, false)
+}
+
+// ListSeedAs is like Folder.ListSeed. With isServer it lists the seed first, and so as the operator's own.
+func ListSeedAs(f *Folder, id, formerly wire.PeerID, addr string, isServer bool) error {
 	return f.update(func(d *draft) error {
 		if slices.Contains(d.BannedPeers, id) && !d.IsOperator(id) {
 			return ErrSeedBanned
 		}
 		addr = SeedAddress(d.Catalog, id, formerly, addr)
 		place := slices.IndexFunc(d.Seeds, func(listed wire.PeerID) bool { return listed == id || listed == formerly })
+		if isServer {
+			place = 0
+		}
 		d.removeSeeds(id, formerly)
 		if len(d.Seeds) == catalog.MaxSeeds {
 			d.removeSeeds(d.likeliestDeadSeed())

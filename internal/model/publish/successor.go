@@ -146,6 +146,9 @@ func TakeOver(dir string, t Takeover) (*Folder, error) {
 	if err := saveKey(f.rootPath, t.Key); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
+	if err := f.tickets.saveTagKey(openTagKey(c.SealedTagKey, t.Key)); err != nil {
+		return nil, err
+	}
 	return f, f.update(func(d *draft) error {
 		d.before = append(d.before, func() error { return f.tickets.noteLost(catalog.Catalog{}, d.parent) })
 		if err := d.keepPublicInvite(t.Ticket); err != nil {
