@@ -23,7 +23,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [crowd-shares-a-manifest-until-all-give-up](crowd-shares-a-manifest-until-all-give-up.md): A crowd shares a host's uplink for the manifest, until nearly all give up.
 - [crowd-stays-jammed-after-its-seed-restarts](crowd-stays-jammed-after-its-seed-restarts.md): After its seed is away for 20 s, a crowd stays jammed for minutes.
 - [many-small-slices-are-repaired-far-too-slowly](many-small-slices-are-repaired-far-too-slowly.md): A model of many small slices is repaired at a few hundred slices a second, however fast the links.
-- [moved-snapshot-loses-its-own-withdrawal](moved-snapshot-loses-its-own-withdrawal.md): `catch-up` drops a withdrawal and a ban that were signed in a very old snapshot, if that was then copied.
 - [new-donor-idles-among-many-models](new-donor-idles-among-many-models.md): Among 4,096 models, a new donor spends 90 s of CPU on manifests, and repairs next to nothing meanwhile.
 - [old-versions-swamp-the-seed-at-each-replacement](old-versions-swamp-the-seed-at-each-replacement.md): Old versions cost a seed gigabytes, and hold up chats at each replacement.
 - [private-chat-misses-a-donor-in-its-own-home](private-chat-misses-a-donor-in-its-own-home.md): With no tracker or seed, a private chat cannot reach a donor in its own home.
@@ -34,11 +33,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [thin-uplinks-starve-their-own-chats](thin-uplinks-starve-their-own-chats.md): On a thin uplink, a chatter's uploads starve its own chat, beside an idle seed.
 - [upgrade-makes-a-full-cache-fail-chats](upgrade-makes-a-full-cache-fail-chats.md): After an upgrade from 56a64e4b, a chat can fail beside a model that nobody asked to keep.
 - [page-has-dead-ends](page-has-dead-ends.md): The volunteer's page has dead ends, and some lines that are out of date.
-- [tab-from-before-the-upgrade-exports-no-attachments](tab-from-before-the-upgrade-exports-no-attachments.md): A tab from before the upgrade exports a file that lacks attachments.
-- [revoked-publishers-withdrawal-outlasts-a-join](revoked-publishers-withdrawal-outlasts-a-join.md): What a revoked publisher has withdrawn on a rolled-back server stays withdrawn after `catch-up`.
 - [revoking-a-reused-name-leaves-the-lost-invite](revoking-a-reused-name-leaves-the-lost-invite.md): `invite --revoke bob` succeeds, and an earlier Bob's invite still works.
-- [server-that-moves-to-its-second-tracker-confirms-nothing](server-that-moves-to-its-second-tracker-confirms-nothing.md): A server that is restored on its second tracker's machine confirms nothing.
-- [stolen-in-a-backup-lists-a-removed-seed](stolen-in-a-backup-lists-a-removed-seed.md): `rotate-key --stolen` in an old backup trusts a removed seed again.
 
 ## Inherent
 
@@ -53,6 +48,11 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 
 ## Fixed
 
+- [moved-snapshot-loses-its-own-withdrawal](moved-snapshot-loses-its-own-withdrawal.md): `catch-up` dropped a withdrawal and a ban that were signed in a very old snapshot, if that was then copied.
+- [tab-from-before-the-upgrade-exports-no-attachments](tab-from-before-the-upgrade-exports-no-attachments.md): A tab from before the upgrade exported a file that lacked attachments.
+- [revoked-publishers-withdrawal-outlasts-a-join](revoked-publishers-withdrawal-outlasts-a-join.md): What a revoked publisher had withdrawn on a rolled-back server stayed withdrawn after `catch-up`.
+- [server-that-moves-to-its-second-tracker-confirms-nothing](server-that-moves-to-its-second-tracker-confirms-nothing.md): A server that was restored on its second tracker's machine confirmed nothing.
+- [stolen-in-a-backup-lists-a-removed-seed](stolen-in-a-backup-lists-a-removed-seed.md): `rotate-key --stolen` in an old backup trusted a removed seed again.
 - [restarting-tracker-stops-a-mirrors-repair](restarting-tracker-stops-a-mirrors-repair.md): A tracker that restarted every 20 s stopped a mirror's repair.
 - [outage-fills-new-donors-beside-old-ones](outage-fills-new-donors-beside-old-ones.md): A three-minute outage of the tracker filled upgraded donors with needless copies, beside donors of protocol 14.
 - [1.1-leave-after-another-swarm](1.1-leave-after-another-swarm.md): After a chat in another swarm, `leave` deleted the first swarm's last copies.
