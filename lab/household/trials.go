@@ -92,6 +92,10 @@ func trials() []trial {
 		{name: "up-call-shallow", home: shallow, peer: fibre, receivers: 8, call: true, bars: []bar{up, callLost.atMost(2)}},
 		{name: "up-rival", home: cable, peer: fibre, receivers: 8, rival: true, bars: []bar{up, rival.atLeast(16)}},
 		{name: "up-rival-shallow", home: shallow, peer: fibre, receivers: 8, rival: true, bars: []bar{up, rival.atLeast(16)}},
+		{name: "up-call-shallow-no-udp", home: shallow, peer: fibre, receivers: 4, call: true, noUDP: true, bars: []bar{up, callLost.atMost(2)}},
+		{name: "up-call-lossy-no-udp", home: lossy, peer: lossy, receivers: 2, call: true, noUDP: true, bars: polite(up)},
+		{name: "up-rival-no-udp", home: cable, peer: fibre, receivers: 4, rival: true, noUDP: true, bars: []bar{up, rival.atLeast(16)}},
+		{name: "up-rival-shallow-no-udp", home: shallow, peer: fibre, receivers: 4, rival: true, noUDP: true, bars: []bar{up, rival}},
 		{name: "rival-alone-shallow", home: shallow, rival: true, bars: []bar{rival}},
 		{name: "up-seed", home: link(200, 200, 0, 100), peer: lossy, receivers: 8, seed: true, bursty: true, bars: []bar{up}},
 		{name: "up-seed-rival", home: link(200, 200, 0, 100), peer: lossy, receivers: 8, seed: true, rival: true, bars: []bar{up, rival}},
@@ -101,6 +105,7 @@ func trials() []trial {
 		{name: "down-call-one", home: link(100, 10, 0.5, 250), peer: server, senders: 1, call: true, bars: polite(down)},
 		{name: "down-call-no-udp", home: link(100, 10, 0, 250), peer: fibre, senders: 4, call: true, noUDP: true, bars: polite(down)},
 		{name: "down-call-shallow", home: shallow, peer: fibre, senders: 4, call: true, bars: []bar{down, callLost.atMost(2)}},
+		{name: "down-call-shallow-no-udp", home: shallow, peer: fibre, senders: 4, call: true, noUDP: true, bars: []bar{down, callLost.atMost(2)}},
 		{name: "down-lossy-no-udp", home: lossy, peer: lossy, senders: 10, noUDP: true, bars: []bar{down}},
 		{name: "down-slow-peers", home: lossy, peer: lossy, senders: 10, bars: []bar{down.atLeast(180)}},
 

@@ -42,8 +42,11 @@ type laneKeeper struct {
 }
 
 // PaceWithLane is Pace with probes, for a stream that may move to a lane while it is fast. Both ends must use it.
-// A stream over TCP gets no lane, and neither does one whose dial is nil at the end that dialled it.
+// A stream over TCP gets lanes when loss holds it back (bond.go). None does whose dial is nil at the end that dialled it.
 func (pc *Pacer) PaceWithLane(p *Stream, subnet netip.Prefix, dial LaneDialer) *Stream {
+	if p.tcp != nil && p.version >= bondsSince {
+		return pc.pace(p, subnet, true, nil, newBondKeeper(p, dial))
+	}
 	if p.quic == nil || p.quic.raw.ConnectionState().TLS.NegotiatedProtocol != lanedProtocol {
 		return pc.Pace(p, subnet, true)
 	}
@@ -51,7 +54,7 @@ func (pc *Pacer) PaceWithLane(p *Stream, subnet netip.Prefix, dial LaneDialer) *
 	if p.quic.dialled {
 		keeper.dial = dial
 	}
-	return pc.pace(p, subnet, true, keeper)
+	return pc.pace(p, subnet, true, keeper, nil)
 }
 
 // SetLaneBounds sets which of the connections that are made from now on get a lane. Only tests call it.
@@ -70,6 +73,10 @@ func (s *Sockets) AcceptLane(lane *Stream, token uint64) {
 	pc.mu.Lock()
 	f := pc.byAddr[addr]
 	pc.mu.Unlock()
+	if f != nil && f.bond != nil && lane.tcp != nil {
+		f.bond.accept(lane)
+		return
+	}
 	var number [1]byte
 	isExpected := f != nil && f.lane != nil && lane.tcp != nil
 	if !isExpected || lane.SetReadDeadline(time.Now().Add(HandshakeTimeout)) != nil || binary.Read(lane, binary.BigEndian, &number) != nil {

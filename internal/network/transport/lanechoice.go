@@ -69,6 +69,8 @@ type tcpState struct {
 	ackedBytes uint64
 	// sentPackets counts the packets with data, and repeatedPackets those of them that were repeats.
 	sentPackets, repeatedPackets uint32
+	// roundTrip is the smoothed round trip.
+	roundTrip time.Duration
 	// windowBytesPerS is the rate that the congestion window allows.
 	windowBytesPerS float64
 	// inFlight means that packets await their acknowledgement, and backlog that bytes await their first sending.

@@ -22,10 +22,15 @@ const (
 // ends, and anyone who sees their packets, can know it.
 type probeToken [probeTokenBytes]byte
 
-func (c *QUICConn) probeToken() (token probeToken) {
+func (c *QUICConn) probeToken() probeToken {
 	state := c.raw.ConnectionState().TLS
+	return tokenOf(state.ExportKeyingMaterial)
+}
+
+// tokenOf returns a connection's token, given the function by which its TLS exports keys.
+func tokenOf(export func(label string, context []byte, length int) ([]byte, error)) (token probeToken) {
 	// Exporting key material cannot fail with TLS 1.3.
-	secret, _ := state.ExportKeyingMaterial("kestrel probe token", nil, probeTokenBytes)
+	secret, _ := export("kestrel probe token", nil, probeTokenBytes)
 	copy(token[:], secret)
 	return token
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"net/netip"
@@ -24,11 +25,16 @@ type Stream struct {
 	net.Conn
 	remote wire.PeerID
 	ticket Ticket
-	// version is that of the protocol which the peer speaks. It is known only over QUIC.
+	// version is that of the protocol which the peer speaks. It is not known in a datagram session.
 	version int
-	quic    *QUICConn
-	tcp     TCPConn
-	relay   wire.PeerID
+	// sockets are those that made a stream over TCP, and dialled means that they dialled it.
+	sockets *Sockets
+	dialled bool
+	// bond is set if the stream is spread over several TCP connections.
+	bond  atomic.Pointer[bond]
+	quic  *QUICConn
+	tcp   TCPConn
+	relay wire.PeerID
 	// admit has the stream's bytes counted as the node's. It is nil if they are counted in another way.
 	admit func()
 	// meter counts the bytes of a stream over TCP or QUIC, and is nil for any other.
@@ -84,8 +90,11 @@ func (p *Stream) OverUDP() bool { return p.quic != nil || p.Datagrams() != nil }
 func (p *Stream) Crawls() bool { return p.quic != nil && p.quic.window.crawl.applies() }
 
 // Unread returns about how many bytes have arrived and have not been read, such as those behind a lost
-// packet. It is known only over QUIC, and is otherwise zero.
+// packet. It is known only over QUIC or a bond, and is otherwise zero.
 func (p *Stream) Unread() int64 {
+	if b := cmp.Or(p.unpaced, p).bond.Load(); b != nil {
+		return b.unread()
+	}
 	if p.quic == nil {
 		return 0
 	}

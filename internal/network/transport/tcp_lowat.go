@@ -14,6 +14,9 @@ const maxUnsentBytes = 128 << 10
 // urgent message. It is only an improvement, so errors are ignored.
 func limitUnsent(c TCPConn) { setTCPOption(c, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes) }
 
+// limitUnsentTo is limitUnsent for a carrier of a bond, which must refuse a frame that another could send sooner.
+func limitUnsentTo(c TCPConn, bytes int) { setTCPOption(c, unix.TCP_NOTSENT_LOWAT, bytes) }
+
 // setTCPOption sets an option that a connection can do without.
 func setTCPOption(c TCPConn, option, value int) {
 	if ofStack, ok := c.(interface{ SetTCPOption(option, value int) }); ok {

@@ -41,6 +41,7 @@ func tcpStateOf(c TCPConn) tcpState {
 		ackedBytes:      info.Bytes_acked,
 		sentPackets:     info.Data_segs_out,
 		repeatedPackets: info.Total_retrans,
+		roundTrip:       roundTrip,
 		windowBytesPerS: float64(info.Snd_cwnd) * float64(info.Snd_mss) / roundTrip.Seconds(),
 		inFlight:        info.Unacked > 0 || heldUp,
 		backlog:         info.Notsent_bytes > 0,

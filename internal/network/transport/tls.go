@@ -151,6 +151,9 @@ func (s *Sockets) Secure(ctx context.Context, p *Stream, want *wire.PeerID) (*St
 	p.Conn = &gatheringTLS{Conn: c, records: records}
 	p.remote = remote.id
 	p.ticket = remote.ticket
+	p.version = remote.version
+	p.sockets = s
+	p.dialled = want != nil
 	return s.adopt(p)
 }
 
