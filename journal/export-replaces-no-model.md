@@ -1,6 +1,6 @@
 # An export replaces no model but its own
 
-**Decision, which stands.** If FILE begins as a GGUF file or an unfinished move does, `export` replaces it only if it is this very version: all its slices match, or this folder has imported all of the version from it and it has not been written since. Any other file is replaced as before.
+**Decision, which stands.** If FILE begins as a GGUF file or an unfinished move does, `export` replaces it only if it is this very version: all its slices match, or this folder has imported all of the version from it it has not been written since, and its header [has nothing of the user's own](bugs/export-overwrites-the-users-own-template.md). Any other file is replaced as before.
 
 **The problem.** `export` asked who was using the file, and each way of asking missed somebody: [another data folder](bugs/export-overwrites-a-model-that-another-folder-serves.md), and [its own under another spelling](bugs/export-overwrites-a-moved-model-on-exfat.md).
 

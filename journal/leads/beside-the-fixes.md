@@ -12,7 +12,6 @@ Bugs that have a page of their own are in [the index](../bugs/README.md), and ar
 - `rm` of a replaced version keeps its successor without asking whether that fits. `rm --withdrawn` does not list what it will delete.
 - `list` shows no kept model of another swarm.
 - `pull --background` exits 0 in silence when the projector cannot fit. `preload` does not match a bare name's tags.
-- `export` replaces this folder's import of the same weights under another header, such as the user's own chat template.
 - An export that nobody cancels waits for a dead drive for ever.
 - A chat whose weights are all here waits for room behind chats that have no source.
 - A demo that was killed leaves no list of its files, so the next deletes whatever is in its folders.
@@ -41,21 +40,21 @@ Bugs that have a page of their own are in [the index](../bugs/README.md), and ar
 
 ## The operator
 
-- `invite --revoke bob` exits 0 with only a note, while an earlier invite whose name was lost still chats.
-- A revoked publisher's withdrawal survives a join of two catalogues. Of the limits that a join may pass, only that on bans is handled.
-- `rotate-key --stolen` in an old backup lists removed seeds again. A spare that an earlier build left first in the list counts as the operator's seed.
+- `invite --revoke bob` exits 0 with only a note, while an earlier invite of a lost batch, or from an earlier build, still chats.
+- Of the limits that a join may pass, only that on bans is handled.
+- `rotate-key --stolen` in an old backup enrols removed donors again. A spare that an earlier build left first in the list counts as the operator's seed, until the server's next `catch-up`.
 - In the first 25 s after a restore, `invite NAME --publishes` exited 0, but the publisher stayed refused.
 - A takeover seconds after the successor had joined found no donor. After a takeover, nodes can stay on the old catalogue beside a tracker of 56a64e4b, and nothing warns.
 - A replacement once reached the swarm while a seed with an empty disk was down.
 - A `catch-up` that joins 1,500 models takes 15 to 33 s, since `withRetiredAtFork` is quadratic. Their history takes 267 MB.
 - A ban over 40 kbit/s took 77 s, which is over twice the link's time.
-- `publish` accepts a projector of another width. `publish --name y --mmproj` succeeded over a model called `y-mmproj`.
+- `publish` accepts a projector of another width.
 - `publish URL` signs wrong bytes if a server tells the same lie in both readings. A resumed one misses a file that was overwritten under the same strong ETag.
 
 ## Prompts, replies and the APIs
 
 - A quoted call is still made if it ends the reply, or follows a finished sentence with no known marks.
-- Known families glue words together across control tokens, so that "4" and "2" give "42". `/v1/completions` hides control tokens.
+- Words are glued together across control tokens that only fill the vocabulary. `/v1/completions` hides control tokens.
 - Llama's reply that begins `[add(a, b) for` fails, and its bare `add(a=1)` is content. `<|vision_start|>` in Qwen3.5's reasoning is refused.
 - A custom tool's Lark grammar is only shown to the model. Its regular expression is refused if it has `(?x)`, or a required `.{1,5000}`.
 - A reasoning level of `none` does not turn off Seed-OSS or MiniMax M3. A preset's beats a request's `thinking: adaptive`.

@@ -86,7 +86,8 @@ func (d *destinations) check(m *manifest.Manifest, named string, paths []string)
 // read all of the file.
 func (d *destinations) checkContents(ctx context.Context, m *manifest.Manifest, paths []string) error {
 	for part, path := range paths {
-		isReplaceable := !mayBeModel(path) || d.cfg.Store.Imports.IsImportOf(path, m) || isPartOf(ctx, m, paths, part)
+		isPlainImport := d.cfg.Store.Imports.IsImportOf(path, m) && !addsToHeader(d.cfg.Store, m, path)
+		isReplaceable := !mayBeModel(path) || isPlainImport || isPartOf(ctx, m, paths, part)
 		if !isReplaceable {
 			return cmp.Or(context.Cause(ctx), errOtherModel(path))
 		}

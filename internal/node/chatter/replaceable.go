@@ -8,9 +8,14 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"reflect"
+	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
 // No record can say who depends on a model's file: another data folder may, or another machine, or this folder under another spelling
@@ -59,6 +64,30 @@ func isPartOf(ctx context.Context, m *manifest.Manifest, paths []string, part in
 		}
 	}
 	return true
+}
+
+// addsToHeader reports whether an imported file has a setting, such as the user's own chat template, or a tensor, that the version
+// lacks. It is false if either header cannot be read, since the file has then rotted.
+func addsToHeader(from *store.Store, m *manifest.Manifest, path string) bool {
+	f, err := gguf.Open(path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	published, err := m.ReadHeaders(func(i int) ([]byte, error) { return from.Read(m.Slice(i), nil) })
+	if err != nil {
+		return false
+	}
+	isOwnSetting := func(kv gguf.KV) bool {
+		return !strings.HasPrefix(kv.Key, "split.") && !reflect.DeepEqual(kv.Value, published[0].Metadata.Value(kv.Key))
+	}
+	tensors := make(map[string]bool)
+	for _, header := range published {
+		for _, t := range header.Tensors {
+			tensors[t.Name] = true
+		}
+	}
+	return slices.ContainsFunc(f.Metadata, isOwnSetting) || slices.ContainsFunc(f.Tensors, func(t gguf.Tensor) bool { return !tensors[t.Name] })
 }
 
 // haveSameBytes reports whether two files can be read, and are alike.
