@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 )
 
@@ -71,6 +72,9 @@ with --dry-run first, and if they are not yours, run kestrel rotate-key --stolen
 				env.note("A retired key has signed changes that this folder lacks. Take them only if they are yours, with --keep both; otherwise dismiss them with --keep mine.")
 			case !dryRun:
 				if _, err := folder.Signer(); err == nil {
+					if err := hosting.ReclaimFirstPlace(env.dir, folder); err != nil {
+						env.note("Another machine's seed is listed first, and so counts as the server's. If it should not, remove it with `kestrel seeds --remove`: %v", err)
+					}
 					announceCatalog(cmd.Context(), env, folder)
 				}
 				defer tellWhatIsMissing(env, folder)

@@ -16,6 +16,6 @@
 | Tag each invite of a batch. | A batch is there so that the catalogue does not grow with its donors. |
 | Tags with no secret. | Every member could test who is invited. |
 
-**Cost.** 110 bytes in the catalogue. Whoever has been named a successor can test a guessed name against the tags, even after the appointment has ended.
+**Cost.** 110 bytes in the catalogue. Whoever has been named a successor can test a guessed name against the tags, even after the appointment has ended. The secret gives no other power: it signs nothing, and makes no invite.
 
 **Test.** `TestASuccessorRecognisesTheNamesOfEarlierInvites`. `TestRevokingANameFromALostBatchEndsTheEarlierInviteOrFails` is expected to fail.

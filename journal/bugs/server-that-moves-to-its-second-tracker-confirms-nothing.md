@@ -12,6 +12,6 @@
 
 Deciding this at every start was rejected, since [a spare that restarts while it is cut off](restarted-second-site-confirms-a-replaced-version.md) would become the server.
 
-**Cost.** A spare that is first started with `host` during an outage counts as the server, as every seed did in ed313c81, until its key is removed. An operator who moves to a spare that was listed before must still remove the dead seed.
+**Cost.** A spare that is first started with `host` during an outage counts as the server too, as every seed did in ed313c81. The real server's folder is then behind, and `catch-up` there takes the first place back. An operator who moves to a spare that was listed before must still remove the dead seed.
 
-**Test.** `TestASeedBesideALaterTrackerComesFirstOnlyIfTheServerIsGone`.
+**Test.** `TestASeedBesideALaterTrackerComesFirstOnlyIfTheServerIsGone`, `TestAServerThatReturnsTakesTheFirstPlaceBack`.

@@ -15,6 +15,7 @@
 | Make the old tab reload. | Its code has no way to. |
 | New keys for the new form. | Its Export would leave whole conversations out, and it would take each move for a deletion. |
 | Share only once the storage is full. | The same loss would remain, in the browsers that have most to lose. |
+| Share always, in the new records. | One condition fewer. But an old tab could not send beside any attachment, and ed313c81 could not read the browser after a step back. |
 | Keep the text in one branch, and point at that. | A stale tab's Retry can change a turn, and every branch that points at it. |
 
 **Cost.** Up to a fifth of the storage may go on copies, and two families no longer share a text. Beyond the million, an old tab cannot send in a conversation that has a shared text. It shows an error, and a branch that says to reload.

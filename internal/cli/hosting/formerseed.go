@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -51,6 +52,21 @@ func outlivesServer(ctx context.Context, c catalog.Catalog, id wire.PeerID, cfg 
 	answering := swarm.Trackers() // During a pause none is asked, so none answers.
 	isFirst := func(t wire.Peer) bool { return t.ID == c.Trackers[0].ID }
 	return len(answering) > 0 && !slices.ContainsFunc(answering, isFirst) && !answersAt(ctx, c.SeedAddrs[c.Seeds[0]])
+}
+
+// ReclaimFirstPlace lists this machine's seed first again, if the first tracker runs here, and a seed elsewhere has taken that place while
+// this server was out of reach. Call it once the folder has caught up, which such a seed's change forces.
+func ReclaimFirstPlace(dir datadir.Dir, folder *publish.Folder) error {
+	c, err := folder.Catalog()
+	if err != nil {
+		return err
+	}
+	own := slices.IndexFunc(c.Seeds, dir.HasNode(wire.Seed))
+	isServer := len(c.Trackers) > 0 && dir.HasNode(wire.Tracker)(c.Trackers[0].ID) && node.InUse(dir.Node(wire.Tracker))
+	if !isServer || own <= 0 || c.SeedAddrs[c.Seeds[own]] == c.SeedAddrs[c.Seeds[0]] {
+		return nil
+	}
+	return publish.ListSeedAs(folder, c.Seeds[own], wire.PeerID{}, "", true)
 }
 
 // answersAt reports whether anything accepts connections at an address.

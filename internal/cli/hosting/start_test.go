@@ -95,6 +95,31 @@ func TestASeedBesideALaterTrackerComesFirstOnlyIfTheServerIsGone(t *testing.T) {
 	}
 }
 
+func TestAServerThatReturnsTakesTheFirstPlaceBack(t *testing.T) {
+	dir := datadir.Dir(t.TempDir())
+	folder, err := InitSwarm(dir, []string{"server.example:4100"}, "server.example:4101", false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	spare := wire.PeerID{3}
+	if err := publish.ListSeedAs(folder, spare, wire.PeerID{}, "second.example:4101", true); err != nil {
+		t.Fatal(err)
+	}
+	for _, trackerRuns := range []bool{false, true} {
+		if trackerRuns {
+			running, err := node.Lock(dir.Node(wire.Tracker))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer running.Close()
+		}
+		err := ReclaimFirstPlace(dir, folder)
+		if c, _ := folder.Catalog(); err != nil || len(c.Seeds) != 2 || c.IsOperatorsSeed(spare) == trackerRuns || !c.IsOperatorsSeed(dir.LastSeed()) {
+			t.Errorf("the first tracker runs here: %v, and the seeds are %v, %v", trackerRuns, c.Seeds, err)
+		}
+	}
+}
+
 func TestACommandThatEndsBeforeTheTrackersHaveAnsweredSignsNothing(t *testing.T) {
 	dir := datadir.Dir(t.TempDir())
 	if _, err := InitSwarm(dir, []string{"127.0.0.1:1"}, "127.0.0.1:2", false); err != nil {
