@@ -23,6 +23,8 @@ const (
 // that drifts, jumps or lies can move delay from one direction to the other, and cannot invent any.
 type delayMeter struct {
 	known bool
+	// since is when the peer first replied.
+	since time.Duration
 	// offset is the peer's timestamp minus ours, for a probe that meets no queue on its way to the peer.
 	offset time.Duration
 	base   baseRoundTrip
@@ -37,6 +39,7 @@ func (d *delayMeter) measure(sent, reflected, now time.Duration) (out, back time
 	roundTrip := now - sent
 	if !d.known {
 		d.known = true
+		d.since = now
 		d.offset = reflected - sent
 	}
 	waited := roundTrip - d.base.update(now, roundTrip)
@@ -57,6 +60,20 @@ type baseRoundTrip struct {
 	// low and high are the shortest and the longest round trips since the round trip last became steady, at steadySince.
 	low, high   time.Duration
 	steadySince time.Duration
+	// nextSmallStep is when a route that is longer by less than newRoute may next be accepted.
+	nextSmallStep time.Duration
+}
+
+// acceptSmallStep takes a steady round trip for the base, however little it exceeds that. The caller has been slowing down for
+// steadyTime to no effect, so the delay is not its own queue. It may be that of another node behind the same router, and the
+// two would then outbid each other. So this happens no more often than the base is forgotten anyway.
+func (b *baseRoundTrip) acceptSmallStep(now time.Duration) {
+	isSteady := b.known && now-b.steadySince > steadyTime
+	if isSteady && now >= b.nextSmallStep && b.low > min(b.min, b.minBefore)+steadyBand {
+		b.min = b.low
+		b.minBefore = b.low
+		b.nextSmallStep = now + baseMemory
+	}
 }
 
 // update records a new round trip, and returns the estimate of the round trip through empty queues.

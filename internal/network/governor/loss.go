@@ -50,7 +50,6 @@ func (m *lossMeter) overflowed(now time.Duration, peers []*Peer, counts func(*Pe
 	if now < m.nextAt {
 		return false
 	}
-	m.nextAt = now + lossSpan
 	const fewPackets = 10
 	var all, worst Packets
 	for _, p := range peers {
@@ -59,7 +58,13 @@ func (m *lossMeter) overflowed(now time.Duration, peers []*Peer, counts func(*Pe
 		if packets.Lost > worst.Lost {
 			worst = *packets
 		}
-		*packets = Packets{}
+	}
+	if all.Sent < 2*fewPackets && all.Lost > 0 && now < m.nextAt+lossMemory {
+		return false // A thin link needs longer to send enough packets.
+	}
+	m.nextAt = now + lossSpan
+	for _, p := range peers {
+		*counts(p) = Packets{}
 	}
 	if others := all.since(worst); others.Sent > fewPackets {
 		all = others

@@ -2,14 +2,15 @@ package governor
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 )
 
 const (
 	maxReflectors = 6
-	probesPerTick = 2
 
 	// rotateEvery is how often one of the probed peers is replaced, so that none is trusted for long.
 	rotateEvery = 10 * time.Second
@@ -20,6 +21,8 @@ const (
 	silenceLimit = 2 * time.Second
 
 	nearMargin = 50 * time.Millisecond
+	// longQueue is how much longer one peer's shortest round trip must be than another's, to suggest that it includes a queue.
+	longQueue = 100 * time.Millisecond
 
 	// quorum is the number of delay measurements at which the lowest starts to be ignored, since it may be a lie.
 	quorum = 4
@@ -31,17 +34,22 @@ type reading struct {
 	queue time.Duration
 	// at is when the probe crossed this node's own link.
 	at time.Duration
-	// roundTrip is the probe's round trip without the time spent in queues.
+	// roundTrip is the probe's round trip without the time spent in queues. For the uplink it includes the queues on the way
+	// back, since they make the news older.
 	roundTrip time.Duration
+	// rough means that the reply came through a long queue in the peer's uplink.
+	rough bool
 }
 
 // reflectors are the few peers that a node probes to measure its own link. A probe waits in that link's
 // queue and perhaps in others, so the lowest measurements show the link's own delay.
 type reflectors struct {
-	random         *rand.Rand
-	all            []*reflector
-	lastProbed     int
-	rotatedAt      time.Duration
+	random     *rand.Rand
+	all        []*reflector
+	lastProbed int
+	rotatedAt  time.Duration
+	// searchAt is when an overlooked peer may next take a place.
+	searchAt       time.Duration
 	distrustedUpTo time.Duration
 	// fresh is how many peers had a recent measurement when readings was last called.
 	fresh int
@@ -68,9 +76,9 @@ func (rs *reflectors) find(p *Peer) *reflector {
 }
 
 // next returns the peers to probe in this tick, in round-robin order.
-func (rs *reflectors) next(now time.Duration, peers []*Peer) (due []*Peer) {
+func (rs *reflectors) next(now time.Duration, peers []*Peer, count int) (due []*Peer) {
 	rs.renew(now, peers)
-	for range min(probesPerTick, len(rs.all)) {
+	for range min(count, len(rs.all)) {
 		rs.lastProbed = (rs.lastProbed + 1) % len(rs.all)
 		r := rs.all[rs.lastProbed]
 		r.unanswered++
@@ -81,12 +89,16 @@ func (rs *reflectors) next(now time.Duration, peers []*Peer) (due []*Peer) {
 
 // renew replaces a probed peer that has gone silent or has been used for long, if there is another to take over.
 func (rs *reflectors) renew(now time.Duration, peers []*Peer) {
-	const silentProbes = int(silenceLimit/TickEvery) * probesPerTick / maxReflectors
+	const silentProbes = int(silenceLimit/TickEvery) * maxProbesPerTick / maxReflectors
 	leaving := slices.IndexFunc(rs.all, func(r *reflector) bool { return r.unanswered > silentProbes })
 	rotationDue := len(rs.all) == maxReflectors && now-rs.rotatedAt > rotateEvery
 	if leaving < 0 && rotationDue {
 		leaving = 0
 		rs.rotatedAt = now
+	}
+	if near := rs.overlooked(now, peers); near != nil {
+		rs.all = append(rs.all[max(0, len(rs.all)+1-maxReflectors):], &reflector{peer: near, heardAt: -readingLife})
+		return
 	}
 	if leaving >= 0 && len(peers) > len(rs.all) {
 		rs.all = slices.Delete(rs.all, leaving, leaving+1)
@@ -100,12 +112,40 @@ func (rs *reflectors) renew(now time.Duration, peers []*Peer) {
 	}
 }
 
+// overlooked returns a peer that is much nearer than all the reflectors, or nil. It may be the only one that was
+// first probed before the link's queues filled.
+func (rs *reflectors) overlooked(now time.Duration, peers []*Peer) (near *Peer) {
+	if len(rs.all) == 0 || now < rs.searchAt {
+		return nil
+	}
+	limit := time.Duration(math.MaxInt64)
+	for _, r := range rs.all {
+		limit = min(limit, r.peer.shortestTrip()-longQueue)
+	}
+	for _, p := range peers {
+		if trip := p.shortestTrip(); trip > 0 && trip < limit && !rs.hasSubnet(p.subnet) {
+			near = p
+			limit = trip
+		}
+	}
+	if near != nil {
+		rs.searchAt = now + silenceLimit
+	}
+	return near
+}
+
+func (p *Peer) shortestTrip() time.Duration { return cmp.Or(p.delay.base.min, p.acks.base.min) }
+
+func (rs *reflectors) hasSubnet(subnet netip.Prefix) bool {
+	return slices.ContainsFunc(rs.all, func(r *reflector) bool { return r.peer.subnet == subnet })
+}
+
 // draw picks a random peer to probe from a subnet that has none yet, so that one liar
 // cannot be several of them. It returns nil if there is no such peer.
 func (rs *reflectors) draw(peers []*Peer) (drawn *Peer) {
 	candidates := 0
 	for _, p := range peers {
-		if !slices.ContainsFunc(rs.all, func(r *reflector) bool { return r.peer.subnet == p.subnet }) {
+		if !rs.hasSubnet(p.subnet) {
 			candidates++
 			if rs.random.IntN(candidates) == 0 {
 				drawn = p
@@ -145,8 +185,9 @@ func (rs *reflectors) distrustUpTo(now time.Duration) {
 
 // readings returns the recent delay measurements of the uplink and the downlink, one from each probed peer.
 func (rs *reflectors) readings(now time.Duration) (ups, downs []reading) {
+	nearest := rs.nearest(now)
 	for _, r := range rs.all {
-		if now-r.heardAt >= readingLife {
+		if now-r.heardAt >= readingLife || r.mayMissQueue(now, nearest) {
 			continue
 		}
 		downs = append(downs, slices.MinFunc(r.down[:], byQueue))
@@ -155,7 +196,29 @@ func (rs *reflectors) readings(now time.Duration) (ups, downs []reading) {
 		}
 	}
 	rs.fresh = len(ups)
+	if smooth := slices.DeleteFunc(slices.Clone(downs), func(r reading) bool { return r.rough }); len(smooth) > maxLiars {
+		downs = smooth
+	}
 	return ups, downs
+}
+
+// nearest returns the reflector with the shortest round trip, among those that have lately replied, or nil if none has.
+func (rs *reflectors) nearest(now time.Duration) (nearest *reflector) {
+	for _, r := range rs.all {
+		isNearer := nearest == nil || r.down[0].roundTrip < nearest.down[0].roundTrip
+		if isNearer && now-r.heardAt < silenceLimit/2 {
+			nearest = r
+		}
+	}
+	return nearest
+}
+
+// mayMissQueue reports whether a new peer may take the long queue that the nearest one shows for a part of its own round trip.
+// That holds only for a peer's first seconds, since the nearest one could be lying.
+func (r *reflector) mayMissQueue(now time.Duration, nearest *reflector) bool {
+	isNew := now-r.peer.delay.since < rotateEvery
+	seemsFar := r.down[0].roundTrip > nearest.down[0].roundTrip+longQueue
+	return isNew && seemsFar && nearest.up[0].queue+nearest.down[0].queue > longQueue
 }
 
 // enough reports whether so many peers are being probed that any delay they share must be in this node's own link.

@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -16,6 +17,8 @@ type tcpUpload struct {
 	flying             int
 	cutAt              time.Duration
 	stopped            bool
+	// maxWindow is the limit that the receiver sets, in packets, or zero for none.
+	maxWindow float64
 }
 
 const cubicScale, cubicCut = 0.4, 0.7
@@ -30,7 +33,7 @@ func (w *world) tcpUpload(home *node) *tcpUpload {
 }
 
 func (u *tcpUpload) send() {
-	for w := u.w; !u.stopped && float64(u.flying) < u.window; u.flying++ {
+	for w := u.w; !u.stopped && float64(u.flying) < min(u.window, cmp.Or(u.maxWindow, u.window)); u.flying++ {
 		sent := w.now
 		w.carry(u.from, packetBytes, func() {
 			u.from.other.got += packetBytes

@@ -11,6 +11,9 @@ const (
 	// maxPeerUpQueue bounds the queue that a peer may claim for the way that its acknowledgements take.
 	maxPeerUpQueue = 200 * time.Millisecond
 	minWindowBytes = 8 * packetBytes
+	// provenGain is how many times the highest rate that a home's uplink has delivered one connection may keep in flight. So a new
+	// node's first upload grows only as it is acknowledged, and cannot flood a thin link before any probe has shown the queue.
+	provenGain = 4
 	// catchUp is how many times its allowance a sender with a window may send at, to make up for the time that this was closed.
 	catchUp = 1.15
 
@@ -39,6 +42,9 @@ func (g *Governor) windowIsFull(p *Peer) bool {
 	covered := p.allowed * roundTrip.Seconds()
 	if p.window.peerDelaysAcks {
 		covered += min(p.allowed*AckDelay.Seconds(), AckEveryPackets*packetBytes)
+	}
+	if g.manner == Polite {
+		covered = min(covered, provenGain*g.up.line.burstPeak*(roundTrip-g.up.queue+AckDelay).Seconds())
 	}
 	return float64(p.window.inFlightBytes) > max(covered, minWindowBytes)
 }
