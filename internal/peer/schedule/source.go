@@ -87,9 +87,9 @@ type source struct {
 // advertisedRate returns the rate to expect of a peer that advertises an uplink and a load: most of an idle uplink, and a third of a busy one.
 func (d *downloader) advertisedRate(uplink, load float64) float64 {
 	if uplink == 0 {
-		return d.typicalRate()
+		return min(d.typicalRate(), d.link.capacity())
 	}
-	return min(max(uplink*(0.8-0.5*load), d.chunkBytes), d.link.capacity())
+	return min(max(uplink*(0.8-0.5*load), d.chunkBytes/64), d.link.capacity())
 }
 
 // promisedRate returns the rate to expect of a source that has not been measured.
@@ -119,7 +119,12 @@ func (d *downloader) rate(n *neighbour) float64 {
 		age := max(0, d.now.since(n.owedSince)) / (8 * d.RateSpanS)
 		trust = 1 / (1 + age + age*age)
 	}
-	return trust*n.measuredBytes/n.measuredS + (1-trust)*promised
+	rate := trust*n.measuredBytes/n.measuredS + (1-trust)*promised
+	// The measurement may have begun from the typical rate, before the peer found out that its uplink is slower.
+	if isSlow := n.uplink > 0 && n.uplink < d.typicalRate(); isSlow && !n.onLAN && !n.isOrigin() {
+		return min(rate, n.uplink)
+	}
+	return rate
 }
 
 // silenceS returns how long a source has owed a chunk, or the answer to a ping, without sending it.
