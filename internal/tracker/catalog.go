@@ -132,7 +132,7 @@ func (s *session) sendManifest(query *wire.GetManifest, now time.Time) {
 	// The peer cannot verify the manifest without the catalogue that lists it.
 	s.sendCatalog()
 	if query.InParts && isLong(answer) {
-		s.out.add(partedManifest{answer})
+		s.out.add(partedManifest{answer, query.WaitsInLine})
 	} else {
 		s.out.add(answer)
 	}

@@ -12,7 +12,11 @@ import (
 // between which a ban or a call can pass. Answers cannot, since they must keep the order of their queries.
 
 // A partedManifest is an answer to GetManifest that the outbox is to send as ManifestPart messages.
-type partedManifest struct{ *wire.Manifest }
+type partedManifest struct {
+	*wire.Manifest
+	// waitsInLine is what the query has said. See wire.GetManifest.
+	waitsInLine bool
+}
 
 func isParted(m wire.Message) bool {
 	_, parted := m.(partedManifest)
@@ -28,10 +32,19 @@ func isAnswer(m wire.Message) bool {
 }
 
 // sendInParts writes a manifest's parts, and the Manifest that ends them.
-func (o *outbox) sendInParts(m *wire.Manifest) error {
+func (o *outbox) sendInParts(m partedManifest) error {
 	added := make(chan struct{}, 1)
 	o.setAdded(added)
 	defer o.setAdded(nil)
+	noteSent := func(int) {}
+	if m.waitsInLine {
+		place := o.session.tracker.manifests.join(o.session.conn.Subnet())
+		defer place.leave()
+		if err := o.awaitPlace(place, added); err != nil {
+			return err
+		}
+		noteSent = place.noteSent
+	}
 	var frame []byte
 	for batch := range slices.Chunk(m.Raw, batchBytes) {
 		// The rate limits are charged for a whole batch at once, since a small write would skip the operator's.
@@ -46,6 +59,7 @@ func (o *outbox) sendInParts(m *wire.Manifest) error {
 			if err := o.writeNow(frame); err != nil {
 				return err
 			}
+			noteSent(n)
 		}
 	}
 	return o.send([]wire.Message{&wire.Manifest{Profile: m.Profile}})
@@ -55,6 +69,32 @@ func (o *outbox) setAdded(added chan<- struct{}) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.added = added
+}
+
+// awaitPlace blocks until a place is granted. Meanwhile it tells the peer that it is in line, and sends the messages that may overtake.
+func (o *outbox) awaitPlace(place *manifestPlace, added <-chan struct{}) error {
+	// The first word waits a moment, since on a fast uplink the line moves sooner than that.
+	remind := time.NewTimer(wire.Heartbeat / 10)
+	defer remind.Stop()
+	for {
+		messages := o.takeOvertakers()
+		if len(messages) == 0 {
+			select {
+			case <-place.granted:
+				return nil
+			case <-o.session.ctx.Done():
+				return o.session.ctx.Err()
+			case <-added:
+			case <-remind.C:
+				remind.Reset(wire.Heartbeat)
+				place.queue.review()
+				messages = append(messages, new(wire.ManifestPart))
+			}
+		}
+		if err := o.send(messages); err != nil {
+			return err
+		}
+	}
 }
 
 // awaitTurn blocks until the path has room, and the rate limits allow some bytes. Meanwhile it sends the messages that may overtake.

@@ -72,7 +72,7 @@ func trackerMessages() []wire.Message {
 		&wire.GetDemand{Model: 1, Known: 2},
 		&wire.Demands{Slices: []wire.Demand{{Index: 1, Asked: 2, Of: 3}}, Digest: 4, Patch: true, PauseMs: 2500},
 		&wire.Abandon{Except: 1},
-		&wire.GetManifest{Name: "big", InParts: true},
+		&wire.GetManifest{Name: "big", InParts: true, WaitsInLine: true},
 		&wire.ManifestPart{Raw: []byte("part")},
 		&wire.Manifest{Raw: []byte("raw"), Unsure: true},
 		&wire.GetStatus{},

@@ -170,6 +170,8 @@ type GetManifest struct {
 	Name string
 	// InParts means that the sender can take the answer as ManifestPart messages.
 	InParts bool
+	// WaitsInLine means that the sender goes on waiting while it is sent empty parts.
+	WaitsInLine bool
 }
 
 // Kind implements Message.
@@ -178,10 +180,16 @@ func (*GetManifest) Kind() Kind { return KindGetManifest }
 func (m *GetManifest) fields(c *codec) {
 	c.string(&m.Name, MaxNameBytes)
 	c.bool(&m.InParts)
+	if c.ended() {
+		return
+	}
+	c.bool(&m.WaitsInLine)
 }
 
 // ManifestPart carries the next bytes of a long manifest, to a peer that has set GetManifest.InParts. An empty Manifest
 // follows the last part, and the parts together are its Raw. Any message that answers no query may come between them.
+//
+// A peer that has set GetManifest.WaitsInLine may have to wait for the first part. It is sent an empty one in each Heartbeat meanwhile.
 type ManifestPart struct {
 	Raw []byte
 }

@@ -121,7 +121,7 @@ func (c *Client) fetchManifest(ctx context.Context, key string, turn uint64) (un
 		_, ok := c.metadata.WithKey(key)
 		return ok
 	}}
-	answer, err := ask[*wire.Manifest](ctx, c, subj, &wire.GetManifest{Name: key, InParts: true})
+	answer, err := ask[*wire.Manifest](ctx, c, subj, &wire.GetManifest{Name: key, InParts: true, WaitsInLine: true})
 	switch {
 	case subj.needless():
 		return false, nil

@@ -34,11 +34,15 @@ type transfer struct {
 	kind         wire.Kind
 	began, heard time.Time
 	arrivedBytes int
+	// inLine means that the tracker is sending the manifest to others first. The transfer counts as going on.
+	inLine bool
+	// timedFrom is when the transfer began, or was last said to be in line.
+	timedFrom time.Time
 }
 
 // moving reports whether the transfer is going on, at no less than the least rate.
 func (t transfer) moving(now time.Time) bool {
-	return now.Sub(t.heard) < stalledAfter && now.Sub(t.began) < stalledAfter+wire.TransferTime(t.arrivedBytes)
+	return now.Sub(t.heard) < stalledAfter && now.Sub(t.timedFrom) < stalledAfter+wire.TransferTime(t.arrivedBytes)
 }
 
 // NoteProgress records that a part of a frame has arrived from a tracker or a stand-in.
@@ -51,11 +55,25 @@ func (c *Client) NoteProgress(source wire.PeerID, h wire.Header, arrivedBytes in
 	defer c.mu.Unlock()
 	t, known := c.transfers[source]
 	if !known {
-		t = transfer{kind: h.Kind, began: now}
+		t = transfer{kind: h.Kind, began: now, timedFrom: now}
 	}
 	t.heard = now
 	t.arrivedBytes = arrivedBytes
 	c.transfers[source] = t
+}
+
+// noteInLine records whether the part of a manifest that has just come from the tracker says that the node must wait its turn.
+func (s *session) noteInLine(inLine bool) {
+	c := s.client
+	tracker := s.link.tracker
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t := c.transfers[tracker]
+	if inLine || t.inLine {
+		t.timedFrom = time.Now()
+	}
+	t.inLine = inLine
+	c.transfers[tracker] = t
 }
 
 // NoteEnd records that a frame from a tracker or a stand-in is complete, or that its connection has ended.
@@ -162,15 +180,19 @@ func (c *Client) catalogSources() (sources []wire.PeerID) {
 }
 
 // withPatience returns a context that ends when the wait for a model's manifest is over. Time in which a transfer is
-// moving does not count, up to what that manifest takes at the least rate. All sources share that extension, so that
+// moving or in line does not count, up to what that manifest takes at the least rate. All sources share that extension, so that
 // many liars cannot keep a chat waiting for longer than one can.
 func (c *Client) withPatience(ctx context.Context, name string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	tick := c.patience / patienceTicks
 	go func() {
-		var waited, extended time.Duration
+		var waited, extended, inLineFor time.Duration
 		for range ctxtime.Tick(ctx, tick) {
-			if extended < wire.TransferTime(min(c.arrivingBytes(), c.maxManifestBytes(name))) {
+			arrivedBytes, inLine := c.arriving()
+			if inLine {
+				inLineFor += tick
+			}
+			if extended < min(inLineFor+wire.TransferTime(arrivedBytes), wire.TransferTime(c.maxManifestBytes(name))) {
 				extended += tick
 				continue
 			}
@@ -183,17 +205,18 @@ func (c *Client) withPatience(ctx context.Context, name string) (context.Context
 	return ctx, func() { cancel(nil) }
 }
 
-// arrivingBytes returns how much has arrived of the furthest transfer that is moving.
-func (c *Client) arrivingBytes() (bytes int) {
+// arriving returns how much has arrived of the furthest transfer that is moving, and whether any is in line.
+func (c *Client) arriving() (bytes int, inLine bool) {
 	now := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, t := range c.transfers {
 		if t.moving(now) {
 			bytes = max(bytes, t.arrivedBytes)
+			inLine = inLine || t.inLine
 		}
 	}
-	return bytes
+	return bytes, inLine
 }
 
 // maxManifestBytes returns a generous bound on the size of a model's manifest, which has about 33 bytes for each slice.

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -108,8 +109,9 @@ func TestPartsCountAsOneTransferAndCannotGrowWithoutEnd(t *testing.T) {
 	client, sessions := withSessions(t, 1)
 	part := &wire.ManifestPart{Raw: make([]byte, 32<<10)}
 	for arrived := len(part.Raw); arrived <= wire.MaxFieldBytes; arrived += len(part.Raw) {
-		if err := sessions[0].takePart(part); err != nil || client.arrivingBytes() != arrived {
-			t.Fatalf("after %d bytes, %d are counted: %v", arrived, client.arrivingBytes(), err)
+		err := sessions[0].takePart(part)
+		if counted, _ := client.arriving(); err != nil || counted != arrived {
+			t.Fatalf("after %d bytes, %d are counted: %v", arrived, counted, err)
 		}
 	}
 	sessions[0].noteProgress(wire.Header{Kind: wire.KindCatalog}, 1)
@@ -118,5 +120,30 @@ func TestPartsCountAsOneTransferAndCannotGrowWithoutEnd(t *testing.T) {
 	}
 	if sessions[0].takePart(part) == nil {
 		t.Error("the parts are longer than any manifest")
+	}
+}
+
+func TestAPlaceInLineIsWaitedForButNoLongerThanATrickle(t *testing.T) {
+	for name, c := range map[string]struct{ inLine, minWait, maxWait time.Duration }{
+		"the tracker falls silent": {3 * time.Minute, 4 * time.Minute, 4*time.Minute + 15*time.Second},
+		"the line never moves":     {time.Hour, time.Minute, 11 * time.Minute},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client, sessions := withSessions(t, 1)
+			inLine, cancel := context.WithTimeout(t.Context(), c.inLine)
+			defer cancel()
+			go func() {
+				for range ctxtime.Tick(inLine, wire.Heartbeat) {
+					if err := sessions[0].takePart(new(wire.ManifestPart)); err != nil {
+						t.Error(err)
+					}
+				}
+			}()
+			began := time.Now()
+			_, err := client.Model(t.Context(), "m")
+			if waited := time.Since(began); err == nil || waited < c.minWait || waited > c.maxWait {
+				t.Errorf("%s: got %v after %v", name, err, waited)
+			}
+		})
 	}
 }
