@@ -17,11 +17,12 @@ import (
 // tables, so it is rationed, and is made only for weights. It sends more packets than any other dial, so it is arranged
 // only by trackers, at addresses that they have observed, and never by a stand-in. See journal/punching-symmetric-nat.md.
 const (
-	// maxBirthdayRounds is how many rounds a machine may make in natEntryLife. They take
-	// at most 2,048 entries in a cone NAT's table, or 512 in a symmetric one's.
-	maxBirthdayRounds = 16
-	// natEntryLife is how long Linux, which most home routers run, keeps the entry of a packet that gets no answer.
-	natEntryLife = 30 * time.Second
+	// smallNATEntries is the size of a small router's table. Such a router may refuse the whole home's new connections while it is full.
+	smallNATEntries = 1024
+	// natEntryLife is how long a router may keep the entry of a packet that gets no answer. Linux keeps it for 30 s.
+	natEntryLife = 2 * time.Minute
+	// maxBirthdayRounds is how many rounds a machine may make in natEntryLife. They leave half of a small table free.
+	maxBirthdayRounds = smallNATEntries / 2 / transport.EntriesPerRound
 )
 
 var errNoRation = fmt.Errorf("%w: this node has made as many hole punches as its router can be expected to bear", ErrNoPath)

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -13,7 +14,7 @@ func TestBirthdayPunchesStayWithinARoutersTable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var r birthdayRation
 		var rounds []time.Time
-		for range 1000 {
+		for range 5000 {
 			if r.begin() {
 				if r.begin() {
 					t.Fatal("two punches run at once")
@@ -27,11 +28,12 @@ func TestBirthdayPunchesStayWithinARoutersTable(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		if len(rounds) < 3*maxBirthdayRounds {
-			t.Fatalf("only %d rounds were allowed in over 100 s", len(rounds))
+			t.Fatalf("only %d rounds were allowed in over 500 s", len(rounds))
 		}
-		for i, at := range rounds[maxBirthdayRounds:] {
-			if span := at.Sub(rounds[i]); span < natEntryLife {
-				t.Fatalf("%d rounds were made in %v", maxBirthdayRounds+1, span)
+		const halfATable = 512 / transport.EntriesPerRound
+		for i, at := range rounds[halfATable:] {
+			if span := at.Sub(rounds[i]); span < 2*time.Minute {
+				t.Fatalf("%d rounds were made in %v", halfATable+1, span)
 			}
 		}
 	})

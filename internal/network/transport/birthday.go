@@ -20,7 +20,7 @@ import (
 // Both ends work in rounds, and stop when one of the symmetric end's ports is one that the cone end has guessed:
 //
 //	cone end (GuessPorts)                           symmetric end (DialBirthday)
-//	knocks at 128 more ports  --x                   opens 32 more sockets
+//	knocks at 64 more ports   --x                   opens 64 more sockets
 //	                          <------------------   sends the token from every socket
 //	echoes the first token    ------------------>
 //	                          <------------------   dials QUIC from the socket that got the echo
@@ -34,9 +34,9 @@ const (
 	// birthdayRoundTime is longer than most round trips, so that few rounds begin after the one that has worked.
 	birthdayRoundTime = 200 * time.Millisecond
 
-	// The symmetric end takes fewer entries in its NAT's table than the cone end, since a carrier may allow a home few ports.
-	socketsPerRound = 32
-	guessesPerRound = 128
+	// EntriesPerRound is how many entries a round takes in each end's NAT. The chance of a hit goes by the product of
+	// the two numbers, so equal ones need the smallest tables.
+	EntriesPerRound = 64
 
 	// guessStride is the distance between guessed ports. It is odd, since some NATs use only every second port.
 	guessStride = 7
@@ -109,8 +109,8 @@ func (s *Sockets) GuessPorts(ctx context.Context, b Birthday) error {
 
 	control := hopLimitControl(guessHopLimit)
 	b.rounds(ctx, func(number int, mayAdd bool) {
-		for i := 0; mayAdd && i < guessesPerRound; i++ {
-			port := guessedPort(b.Addr.Port(), number*guessesPerRound+i)
+		for i := 0; mayAdd && i < EntriesPerRound; i++ {
+			port := guessedPort(b.Addr.Port(), number*EntriesPerRound+i)
 			// A knock that cannot be sent is only a guess less.
 			_, _, _ = s.socket.WriteMsgUDPAddrPort([]byte{0}, control, netip.AddrPortFrom(b.Addr.Addr(), port))
 		}
@@ -183,7 +183,7 @@ func (s *Sockets) findEcho(ctx context.Context, b Birthday) (*net.UDPConn, error
 	})()
 
 	b.rounds(ctx, func(_ int, mayAdd bool) {
-		for i := 0; mayAdd && i < socketsPerRound; i++ {
+		for i := 0; mayAdd && i < EntriesPerRound; i++ {
 			conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(s.addr.Addr(), 0)))
 			if err != nil {
 				break

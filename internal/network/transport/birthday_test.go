@@ -12,7 +12,7 @@ import (
 func TestGuessedPortsAreAllDifferentAndUnprivileged(t *testing.T) {
 	for _, observed := range []uint16{0, 53, 1024, 1030, 40000, 65535} {
 		seen := map[uint16]bool{}
-		for n := range BirthdayRounds * guessesPerRound {
+		for n := range BirthdayRounds * EntriesPerRound {
 			port := guessedPort(observed, n)
 			if port < minNATPort || seen[port] {
 				t.Fatalf("guess %d around port %d is %d", n, observed, port)
