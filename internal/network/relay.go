@@ -31,6 +31,7 @@ type relay struct {
 	ownersCap, defaultCap *Cap
 
 	relayed atomic.Int64
+	spare   *spareRoom
 
 	mu       sync.Mutex
 	circuits *subnetQuota
@@ -39,6 +40,7 @@ type relay struct {
 func newRelay(ownersCap *Cap) *relay {
 	return &relay{
 		ownersCap:  ownersCap,
+		spare:      newSpareRoom(),
 		defaultCap: NewCap(rate.NewLimiter(trackerRelayBytesPerS, 4*relayBytes)),
 		circuits:   newSubnetQuota(maxCircuits, usualShare),
 	}

@@ -38,6 +38,7 @@ type noNetwork struct{}
 func (noNetwork) ID() wire.PeerID                                           { return wire.PeerID{} }
 func (noNetwork) CanDial(context.Context, wire.PeerID, netip.AddrPort) bool { return false }
 func (noNetwork) SetRoute(func(wire.PeerID) func(wire.Message))             {}
+func (noNetwork) TakeSpareCircuit(netip.Addr) bool                          { return false }
 func (noNetwork) TakeReply(*wire.Reply)                                     {}
 
 // Step does a tick's work, but sends no challenge: every audit that is due goes unanswered.

@@ -128,6 +128,9 @@ func (s *session) handle(m wire.Message, now time.Time, lockAndHandle func(*sess
 	case *wire.Hello:
 		dropForgedVoucher(m)
 		s.sharesLink.Store(m.Self.Role == wire.Seed && t.cfg.SharesLink != nil && t.cfg.SharesLink(s.conn.Remote()))
+		if s.sharesLink.Load() {
+			t.broker.LeaveLinkToSeed()
+		}
 	}
 	return lockAndHandle(s, m)
 }

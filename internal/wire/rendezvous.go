@@ -89,6 +89,8 @@ const (
 
 // A Call asks a peer, through a tracker, for a connection. The caller sets Peer to the peer that it wants. The tracker
 // changes Peer to the caller, and fills in the caller's address, as it forwards the Call.
+//
+// A Call whose Peer is zero asks the tracker itself whether it has uplink to spare for a circuit. Its Reply is Accepted if so.
 type Call struct {
 	// Token is a random number that matches the Reply, and the resulting connection, to this call.
 	Token uint64

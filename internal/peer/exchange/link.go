@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -67,6 +68,9 @@ func (x *Exchange) join(conn network.Conn, dialled, onlooker bool) {
 		joined = x.sched.Connected(l.id, conn.Subnet())
 		if joined && l.onLAN {
 			x.sched.MarkOnLAN(l.id)
+		}
+		if joined && conn.Path() == network.Relayed {
+			schedule.MarkRelayed(x.sched, l.id)
 		}
 		if joined {
 			x.work.Go(l.read)

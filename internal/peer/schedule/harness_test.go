@@ -45,6 +45,8 @@ type node struct {
 	// onLAN means that no governor knows the uplink's rate.
 	onLAN     bool
 	noTracker bool
+	// relayIsFull means that the tracker declines spare circuits.
+	relayIsFull bool
 	// replaced means that the operator has replaced the model.
 	replaced bool
 	// noRoom means that the disk has no room for slices that are fetched for neighbours.
@@ -224,10 +226,21 @@ func (n *node) Dial(to wire.Peer, allowRelay bool) {
 		p.ringing = false
 		if answers && p.link == nil {
 			p.connect()
+			if p.link != nil && !n.Reaches(p.Peer) {
+				schedule.MarkRelayed(n.Scheduler, p.ID)
+			}
 		} else {
 			n.DialFailed(p.ID)
 		}
 	})
+}
+
+func (n *node) DialSpareCircuit(to wire.Peer) {
+	if n.relayIsFull {
+		n.after(2*oneWay, func() { schedule.SpareCircuitDeclined(n.Scheduler, to.ID) })
+	} else {
+		n.Dial(to, true)
+	}
 }
 
 func (n *node) HangUp(id wire.PeerID) {

@@ -19,7 +19,7 @@ import (
 // They show what the scheduler decides, in words that no tuning should change. Slices have 40
 // chunks, and rates are chunks a second: 20 unless given. SLICES is a list such as (0, 3-5). The commands:
 //
-//	node [role=] [nat=] [has=SLICES] [rate=] [no-tracker] [no-room] [no-help] [replaced]    begins a story
+//	node [role=] [nat=] [has=SLICES] [rate=] [no-tracker] [full-relay] [no-room] [no-help] [replaced]    begins a story
 //	peer NAME [count=] [role=] [nat=] [network=] [has=SLICES] [rate=] [is=MANNER] [connected] [unlisted] [private] [helps]
 //	          [load=PERCENT] [late-receipts=TIME] [slow-handshake=TIME]
 //	change NAME [is=] [rate=] [has=]    connect NAME    disconnect NAME
@@ -113,6 +113,7 @@ func (c command) newNode(seed uint64) *node {
 	c.identify(&self)
 	n := newNode(c.t, self, seed, c.HasArg("no-help"))
 	n.noTracker = c.HasArg("no-tracker")
+	n.relayIsFull = c.HasArg("full-relay")
 	n.replaced = c.HasArg("replaced")
 	n.noRoom = c.HasArg("no-room")
 	n.uplink.chunksPerS = c.number("rate", n.uplink.chunksPerS)

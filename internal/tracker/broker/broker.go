@@ -31,6 +31,7 @@ type Host interface {
 	CanDial(ctx context.Context, id wire.PeerID, addr netip.AddrPort) bool
 	SetRoute(route func(to wire.PeerID) (send func(wire.Message)))
 	TakeReply(*wire.Reply)
+	TakeSpareCircuit(asker netip.Addr) bool
 }
 
 // A Source says which peer a session belongs to, and where its packets come from. A network.Conn is one.
@@ -44,6 +45,8 @@ type Source interface {
 type Broker struct {
 	host      Host
 	dialBacks chan struct{}
+	// besideSeed means that a seed shares the tracker's link, or did so.
+	besideSeed atomic.Bool
 
 	mu       sync.Mutex
 	members  map[wire.PeerID]*Member
@@ -81,6 +84,10 @@ func New(host Host) *Broker {
 	})
 	return b
 }
+
+// LeaveLinkToSeed makes the broker decline all circuits that only add speed, from now on. A seed on the tracker's link could send
+// any byte for what relaying it costs. That holds while the seed is away too, since a circuit would outlast that.
+func (b *Broker) LeaveLinkToSeed() { b.besideSeed.Store(true) }
 
 // Takes reports whether a message from a peer is for the broker.
 func Takes(m wire.Message) bool {
@@ -175,6 +182,10 @@ func (m *Member) dialAddr() netip.AddrPort {
 }
 
 func (b *Broker) passCall(from *Member, call *wire.Call) {
+	if asksForRelay := call.Peer == (wire.PeerID{}); asksForRelay {
+		from.send(&wire.Reply{Token: call.Token, Accepted: !b.besideSeed.Load() && b.host.TakeSpareCircuit(from.from.Addr())})
+		return
+	}
 	to := b.find(call.Peer)
 	punch := call.Way == wire.WayPunch
 	known := to != nil && to != from

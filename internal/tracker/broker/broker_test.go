@@ -20,6 +20,7 @@ func (host) ID() wire.PeerID                                           { return 
 func (host) CanDial(context.Context, wire.PeerID, netip.AddrPort) bool { return false }
 func (host) SetRoute(func(wire.PeerID) func(wire.Message))             {}
 func (host) TakeReply(*wire.Reply)                                     {}
+func (host) TakeSpareCircuit(netip.Addr) bool                          { return false }
 
 // source is the broker.Source of the peer with that number.
 type source byte
