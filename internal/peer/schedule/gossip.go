@@ -176,10 +176,18 @@ func (g *gossip) tell(n *neighbour, v *view) bool {
 		have := &wire.Have{Model: m.id}
 		have.Parts, parts = split(parts, wire.MaxAsks)
 		have.Whole, whole = split(whole, wire.MaxWhole)
-		have.UpBytesPerS, have.Load = g.upload.link.report()
-		g.Effects.Send(n.peer.ID, have)
+		g.sendHave(n, have)
 	}
 	return some
+}
+
+// sendHave adds this node's uplink and load to a Have message, and sends it.
+func (g *gossip) sendHave(n *neighbour, have *wire.Have) {
+	have.UpBytesPerS, have.Load = g.upload.link.report()
+	n.loadReport.upBytesPerS = have.UpBytesPerS
+	n.loadReport.load = have.Load
+	n.loadReport.told = true
+	g.Effects.Send(n.peer.ID, have)
 }
 
 // newParts returns the unfinished slices that have grown since a neighbour was last told, and, with no chunks, those that were given up.

@@ -11,6 +11,9 @@ import (
 // than one copy. Requesters hear of each other's chunks too late to keep from asking for the same ones. So the holder of a scarce
 // slice remembers which chunks it has passed to a fast uplink, and sends the others first. See journal/second-copies.md.
 
+// replacingShare is the share of a source's uplink that the other holders of some chunks need, for it to be no longer their main source.
+const replacingShare = 0.5
+
 // passRecord says which chunks of a scarce slice have been sent to fast uplinks.
 type passRecord struct {
 	once, twice manifest.ChunkSet
@@ -24,7 +27,7 @@ func (r passRecords) expire(now instant) {
 }
 
 // ampleRate returns the uplink that the other holders of some chunks need, for this node to be no longer their main source.
-func (u *uploader) ampleRate() float64 { return u.link.estimate() / 2 }
+func (u *uploader) ampleRate() float64 { return replacingShare * u.link.estimate() }
 
 // isScarce reports whether the other holders of a slice have less uplink than that, by the requester's word.
 func (u *uploader) isScarce(a *wire.Ask) bool {

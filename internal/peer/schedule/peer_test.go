@@ -79,6 +79,8 @@ type link struct {
 	sending bool
 	// claimedMs is the urgency that the node last stated, and starvationMs is the part of it that ends with the next chunk.
 	claimedMs, starvationMs int
+	// heardLoad is the load that the node last stated in a Have.
+	heardLoad float64
 
 	// The remaining fields describe what the peer asks of the node.
 	// wants lists the slices that the peer is fetching, in order.
@@ -150,6 +152,7 @@ func (p *peer) hear(m wire.Message) {
 		p.announce()
 	case *wire.Have:
 		p.told = p.told || len(m.Whole) > 0
+		p.link.heardLoad = m.Load
 	case *wire.Wish:
 		p.grant(m)
 	case *wire.Request:

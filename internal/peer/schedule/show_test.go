@@ -26,6 +26,8 @@ func (n *node) show(c command, what string) string {
 		return n.who(func(p *peer) bool { return p.link != nil && len(p.link.queue) > 0 })
 	case "told": // These peers have been told of whole slices.
 		return n.who(func(p *peer) bool { return p.told })
+	case "warned": // These peers were last told that the node is busy.
+		return n.who(func(p *peer) bool { return p.link != nil && p.link.heardLoad > 0.5 })
 	case "wished":
 		return n.who(func(p *peer) bool { return p.wished })
 	case "relays": // These peers have been asked to relay a slice.
