@@ -22,3 +22,16 @@ func (h *Host) laneDialer(p *transport.Stream, path Path) transport.LaneDialer {
 		return tcp, opening{Protocol: lane, Path: path, Token: token}.send(tcp)
 	}
 }
+
+// bondLanesFor returns how many lanes a node's streams without UDP may have together, given its limit on connections. On a lossy path
+// their rate is in proportion to that. They take far less of a router's table than birthday punches do, which need UDP.
+func bondLanesFor(maxConns int, sparesRouter bool) int {
+	const lanesPerConn = 3
+	if sparesRouter {
+		return maxConns / 2
+	}
+	return min(lanesPerConn*maxConns, maxDescriptors/4)
+}
+
+// sparesRouter reports whether the owner has lowered the limit on connections, as for a router that fails with many.
+func (c Config) sparesRouter() bool { return c.MaxConns != 0 && c.MaxConns < volunteerConns }

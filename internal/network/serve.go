@@ -136,8 +136,7 @@ func (h *Host) setMaxConns(conns int) {
 	defer h.mu.Unlock()
 	h.conns.capacity = max(conns, 1)
 	h.maxConns.Store(int64(h.conns.capacity))
-	// Lanes must leave most of a server's descriptors to the peers that have no other way in.
-	h.sockets.SetMaxBondLanes(min(h.conns.capacity, maxDescriptors/4))
+	h.sockets.SetMaxBondLanes(bondLanesFor(h.conns.capacity, h.sparesRouter))
 }
 
 // shareConns divides the machine's connections between the Host and its sibling, until the Host is closed.

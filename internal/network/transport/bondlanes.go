@@ -19,7 +19,7 @@ import (
 // See journal/bonded-tcp.md.
 const (
 	// maxBondLanes is how many lanes one bond can have.
-	maxBondLanes = 32
+	maxBondLanes = 64
 	// fastCarrierBytesPerS is a rate at which it is not loss that holds a carrier back.
 	fastCarrierBytesPerS = 100e6 / 8
 
@@ -183,6 +183,8 @@ func (k *bondKeeper) accept(lane *Stream) {
 		lane.Abort()
 		return
 	}
+	// The lane now counts against a quota of its own, and must not keep callers out.
+	lane.leave()
 	// If the write fails, so does the first read.
 	_, _ = lane.Write([]byte{0})
 	k.attach(lane, k.release)

@@ -37,6 +37,8 @@ type Stream struct {
 	relay wire.PeerID
 	// admit has the stream's bytes counted as the node's. It is nil if they are counted in another way.
 	admit func()
+	// leave gives up the place that the Admission gave an incoming stream over TCP. It may be called more than once.
+	leave func()
 	// meter counts the bytes of a stream over TCP or QUIC, and is nil for any other.
 	meter *connMeter
 	from  func() netip.AddrPort
