@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"errors"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -33,6 +34,8 @@ const (
 
 	// laneIdleTime is how long a lane may carry nothing before it is closed.
 	laneIdleTime = 10 * time.Second
+	// carriedMemory is the time over which the use of a bond's lanes is judged.
+	carriedMemory = 3 * time.Second
 )
 
 var errLaneHangs = errors.New("the peer has not closed an idle lane")
@@ -59,7 +62,8 @@ type bond struct {
 	// windowBytes bounds the memory of the frames that wait to be read, apart from the next one.
 	windowBytes int
 	// onWish takes the number of lanes that the peer asks for.
-	onWish func(lanes int)
+	onWish  func(lanes int)
+	account laneAccount
 
 	mu                 sync.Mutex
 	readable, writable waiter
@@ -69,6 +73,9 @@ type bond struct {
 	err      error
 	finished bool
 	sweep    *time.Timer
+	// recentBytes is a sum of the bytes carried each way, which fades over carriedMemory. It is as of recentAt.
+	recentBytes float64
+	recentAt    time.Time
 
 	frameBytes int
 	nextOut    uint32
@@ -77,6 +84,8 @@ type bond struct {
 	totals  bondTotals
 	// blockedSince is when the writer began to wait for a carrier, or zero.
 	blockedSince time.Time
+	// heldAloneAt is when TCP began to hold the writer back while there was no lane.
+	heldAloneAt time.Time
 
 	nextIn uint32
 	// arrived holds the frames that have not been read, by their numbers. One that is still arriving is nil.
@@ -88,6 +97,8 @@ type bond struct {
 // bondTotals count what a bond has done so far.
 type bondTotals struct {
 	sentBytes, receivedBytes int64
+	// recentBytes is about what it has carried each way in the last carriedMemory.
+	recentBytes float64
 	// blocked is the time for which the writer has waited for TCP.
 	blocked time.Duration
 	// lanes is how many lanes it can write to now.
@@ -206,7 +217,25 @@ func (b *bond) state() bondTotals {
 			totals.lanes++
 		}
 	}
+	b.noteCarried(0)
+	totals.recentBytes = b.recentBytes
 	return totals
+}
+
+func (b *bond) noteCarried(bytes int) {
+	now := time.Now()
+	b.recentBytes = b.recentBytes*math.Exp(-now.Sub(b.recentAt).Seconds()/carriedMemory.Seconds()) + float64(bytes)
+	b.recentAt = now
+}
+
+// giveUpLane closes one lane.
+func (b *bond) giveUpLane() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if i := slices.IndexFunc(b.lanes, func(c *carrier) bool { return !c.retired }); i >= 0 {
+		b.lanes[i].used = true // The peer has a whole laneIdleTime to close it too.
+		b.retire(b.lanes[i])
+	}
 }
 
 func (b *bond) unread() int64 {

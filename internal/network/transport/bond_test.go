@@ -211,18 +211,3 @@ func TestAWriterWishesForLanesOnlyWhileTCPHoldsItBack(t *testing.T) {
 		}
 	}
 }
-
-func TestABondLeavesOthersAsManyLanesAsItTakes(t *testing.T) {
-	sockets := new(Sockets)
-	sockets.SetMaxBondLanes(40)
-	var got []int
-	for range 3 {
-		k := &bondKeeper{stream: &Stream{sockets: sockets}}
-		for k.reserve(maxBondLanes) {
-		}
-		got = append(got, k.held)
-	}
-	if !slices.Equal(got, []int{20, 10, 5}) {
-		t.Errorf("three bonds took %v of 40 lanes", got)
-	}
-}

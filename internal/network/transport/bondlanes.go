@@ -7,10 +7,7 @@ import (
 	"io"
 	"math"
 	"net"
-	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/kestrel-commons/kestrel/internal/network/governor"
 )
@@ -71,22 +68,6 @@ func (d *laneDemand) step(now time.Duration, totals bondTotals, allowedBytesPerS
 	return wish, carrierBytesPerS
 }
 
-// A laneQuota bounds the lanes of all of a node's bonds, and how often it dials one. It is safe for concurrent use.
-type laneQuota struct {
-	mu              sync.Mutex
-	capacity, taken int
-	dials           *rate.Limiter
-}
-
-// SetMaxBondLanes sets how many lanes the node's streams over TCP may have together.
-func (s *Sockets) SetMaxBondLanes(lanes int) {
-	q := &s.bondLanes
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.capacity = lanes
-	q.dials = rate.NewLimiter(rate.Limit(float64(lanes)/laneIdleTime.Seconds()), lanes)
-}
-
 // A bondKeeper gives a flow's bond the lanes that it needs.
 type bondKeeper struct {
 	*bond
@@ -97,9 +78,6 @@ type bondKeeper struct {
 	// ctx ends with the flow.
 	ctx    context.Context
 	cancel context.CancelFunc
-
-	// held counts the lanes, with those that are being dialled. The quota's lock guards it.
-	held int
 
 	// The pacer's lock guards the fields below.
 	demand laneDemand
@@ -126,26 +104,11 @@ func (k *bondKeeper) bind(framed *framedConn) net.Conn {
 	return k.bond
 }
 
-// reserve takes a place for one more lane, if the bond has fewer than the limit. A bond never holds more than are left for the others.
 func (k *bondKeeper) reserve(limit int) bool {
-	q := &k.stream.sockets.bondLanes
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if k.held >= min(limit, q.capacity-q.taken) || (k.dial != nil && !q.dials.Allow()) {
-		return false
-	}
-	k.held++
-	q.taken++
-	return true
+	return k.stream.sockets.bondLanes.take(k.bond, limit, k.dial != nil)
 }
 
-func (k *bondKeeper) release() {
-	q := &k.stream.sockets.bondLanes
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	k.held--
-	q.taken--
-}
+func (k *bondKeeper) release() { k.stream.sockets.bondLanes.release(k.bond) }
 
 // dialUpTo dials lanes until the bond has so many, if this is the end that can. It does not block.
 func (k *bondKeeper) dialUpTo(lanes int) {

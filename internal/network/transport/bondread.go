@@ -84,6 +84,7 @@ func (b *bond) receiveFrame(c *carrier) error {
 	c.used = true
 	b.arrived[number] = frame
 	b.totals.receivedBytes += int64(length)
+	b.noteCarried(length)
 	if number == b.nextIn {
 		b.readable.Broadcast()
 	}

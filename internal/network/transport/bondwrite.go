@@ -6,6 +6,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/network/governor"
 )
 
 func (b *bond) Write(data []byte) (written int, _ error) {
@@ -45,14 +47,35 @@ func (b *bond) awaitCarrier(leftBytes int, isShort bool) (_ *carrier, number uin
 			c.used = true
 			length = min(leftBytes, b.frameBytes)
 			b.totals.sentBytes += int64(length)
+			b.noteCarried(length)
 			b.nextOut++
 			return c, b.nextOut - 1, length, nil
 		}
 		b.blockedSince = time.Now()
 		b.writable.Wait()
+		b.noteHeldAlone()
 		b.totals.blocked += time.Since(b.blockedSince)
 		b.blockedSince = time.Time{}
 	}
+}
+
+func (b *bond) noteHeldAlone() {
+	isHeld := !b.blockedSince.IsZero() && time.Since(b.blockedSince) > governor.Beat
+	if isHeld && len(b.lanes) == 0 && time.Since(b.heldAloneAt) > laneIdleTime {
+		b.heldAloneAt = time.Now()
+	}
+}
+
+// vet returns a probe as it is to be sent. Until the first lanes have come, it waits behind weights for TCP's window, which would be
+// taken for a queue in the link. So it then bears a time that measures nothing. A bond that gets no lane soon must be measured even so.
+func (b *bond) vet(m governor.Probe) governor.Probe {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.noteHeldAlone()
+	if len(b.lanes) > 0 || time.Since(b.heldAloneAt) > wishPatience {
+		return m
+	}
+	return untimed(m)
 }
 
 // freeCarrier returns a carrier that can take a frame, or nil. Lanes take turns, so that each stays within its window if it can.

@@ -21,18 +21,18 @@ const interjectionsSince = 15
 // It reports false if the stream cannot do that just now.
 func (p *Stream) Interject(m wire.Message) bool {
 	f, _ := p.Conn.(*flow)
-	if f == nil || f.lane == nil || p.unpaced.version < interjectionsSince {
+	if f == nil || f.laned == nil || p.unpaced.version < interjectionsSince {
 		return false
 	}
 	message := wire.Append(nil, m)
-	return f.passControl(len(message)) && f.lane.conn.interject(message)
+	return f.passControl(len(message)) && f.laned.interject(message)
 }
 
 // OnInterjection has Read pass on each message that the peer has interjected. An error ends that Read.
 // Without a handler they are dropped. It must be called before the first Read.
 func (p *Stream) OnInterjection(handle func(wire.Message) error) {
-	if f, _ := p.Conn.(*flow); f != nil && f.lane != nil {
-		f.lane.conn.interjected = func(m wire.Message) error {
+	if f, _ := p.Conn.(*flow); f != nil && f.laned != nil {
+		f.laned.interjected = func(m wire.Message) error {
 			if p.closed.Load() {
 				return nil // It is linger that reads.
 			}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -89,7 +90,14 @@ func FuzzLanedRead(f *testing.F) {
 	})
 }
 
-func TestAMessageOvertakesALongWrite(t *testing.T) {
+func TestAMessageOvertakesALongWrite(t *testing.T) { overtakeALongWrite(t, (*Sockets).DialQUIC) }
+
+func TestAMessageOvertakesALongWriteWithoutUDP(t *testing.T) {
+	overtakeALongWrite(t, (*Sockets).DialTCP)
+}
+
+func overtakeALongWrite(t *testing.T, dial func(*Sockets, context.Context, wire.PeerID, netip.AddrPort) (*Stream, error)) {
+	t.Helper()
 	// At the governor's first rates the write would take half a minute.
 	const writeBytes = 32 << 20
 	subnet := netip.MustParsePrefix("192.0.2.0/24")
@@ -97,7 +105,7 @@ func TestAMessageOvertakesALongWrite(t *testing.T) {
 	receiver := listen(t, key)
 	accepted := make(chan *Stream, 1)
 	receiver.Accept(func(s *Stream) { accepted <- NewPacer(governor.Polite).PaceWithLane(s, subnet, nil) })
-	stream, err := listen(t, newKey()).DialQUIC(t.Context(), idOf(key), receiver.Addr())
+	stream, err := dial(listen(t, newKey()), t.Context(), idOf(key), receiver.Addr())
 	if err != nil {
 		t.Fatal(err)
 	}

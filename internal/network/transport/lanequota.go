@@ -1,0 +1,102 @@
+package transport
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// movingShare is the share of a quota that is kept for lanes which take the place of others that are still closing.
+	movingShare = 0.1
+	// moveRatio is how many times better a claim must be for a lane to be moved, since that costs a handshake.
+	moveRatio = 2
+	// refusalTime is how long a bond that could not be given a lane is refused without another look.
+	refusalTime = time.Second
+)
+
+// A laneQuota bounds the lanes of all of a node's bonds, and how often it dials one. When they run short, it moves them to where they
+// carry most, until each bond has them in proportion to what one of its lanes carries. It is safe for concurrent use.
+type laneQuota struct {
+	mu              sync.Mutex
+	capacity, taken int
+	holders         map[*bond]struct{}
+	dials           *rate.Limiter
+}
+
+// A laneAccount is what a laneQuota knows of one bond. The quota's lock guards it.
+type laneAccount struct {
+	// held counts its lanes, with those that are being dialled or closed.
+	held      int
+	refusedAt time.Time
+}
+
+// SetMaxBondLanes sets how many lanes the node's streams over TCP may have together.
+func (s *Sockets) SetMaxBondLanes(lanes int) {
+	q := &s.bondLanes
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.capacity = lanes
+	q.dials = rate.NewLimiter(rate.Limit(float64(lanes)/laneIdleTime.Seconds()), lanes)
+	if q.holders == nil {
+		q.holders = make(map[*bond]struct{})
+	}
+}
+
+// claimOf returns how good a bond's claim is to the last of so many lanes.
+func claimOf(totals bondTotals, lanes int) float64 {
+	perLane := totals.recentBytes / float64(max(totals.lanes, 1))
+	return perLane / float64(lanes)
+}
+
+// take gives a bond a place for one more lane, if it has fewer than the limit.
+func (q *laneQuota) take(b *bond, limit int, mustDial bool) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	isFull := b.account.held >= limit || q.taken >= q.capacity
+	if isFull || (mustDial && q.dials.Tokens() < 1) {
+		return false
+	}
+	if isShort := float64(q.taken) >= (1-movingShare)*float64(q.capacity); isShort && !q.moveTo(b) {
+		return false
+	}
+	if mustDial {
+		q.dials.Allow()
+	}
+	b.account.held++
+	q.taken++
+	q.holders[b] = struct{}{}
+	return true
+}
+
+// moveTo closes the lane that has the poorest claim, and reports whether b has enough of a better one for that.
+func (q *laneQuota) moveTo(b *bond) bool {
+	if time.Since(b.account.refusedAt) < refusalTime {
+		return false
+	}
+	var poorest *bond
+	bar := claimOf(b.state(), b.account.held+1) / moveRatio
+	for other := range q.holders {
+		if totals := other.state(); other != b && totals.lanes > 0 && claimOf(totals, totals.lanes) < bar {
+			poorest = other
+			bar = claimOf(totals, totals.lanes)
+		}
+	}
+	if poorest == nil {
+		b.account.refusedAt = time.Now()
+		return false
+	}
+	poorest.giveUpLane()
+	return true
+}
+
+func (q *laneQuota) release(b *bond) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.taken--
+	b.account.held--
+	if b.account.held == 0 {
+		delete(q.holders, b)
+	}
+}
