@@ -37,9 +37,8 @@ type birthdayRation struct {
 // newBirthdayRation returns the ration of a Host, or nil if it is to make no birthday punches.
 func newBirthdayRation(cfg Config) *birthdayRation {
 	onTestBench := cfg.Edge != nil || cfg.Stack != nil
-	sparesRouter := cfg.MaxConns != 0 && cfg.MaxConns < volunteerConns
 	switch {
-	case onTestBench, sparesRouter, cfg.Hosting.NoBirthday:
+	case onTestBench, cfg.sparesRouter(), cfg.Hosting.NoBirthday:
 		return nil
 	case cfg.Sibling != nil:
 		return cfg.Sibling.connector.birthdays

@@ -124,7 +124,8 @@ func (s *session) sendCatalog() {
 
 func (s *session) sendManifest(query *wire.GetManifest, now time.Time) {
 	answer := new(wire.Manifest)
-	if m, ok := s.tracker.cfg.Metadata.Offered(query.Name); ok {
+	m, offered := s.tracker.cfg.Metadata.Offered(query.Name)
+	if offered {
 		answer = s.tracker.cfg.Metadata.Profiles.Message(m)
 	} else {
 		answer.Unsure = !s.tracker.checkWithSeeds(now)
@@ -132,7 +133,7 @@ func (s *session) sendManifest(query *wire.GetManifest, now time.Time) {
 	// The peer cannot verify the manifest without the catalogue that lists it.
 	s.sendCatalog()
 	if query.InParts && isLong(answer) {
-		s.out.add(partedManifest{answer, query.WaitsInLine})
+		s.out.add(partedManifest{answer, m.ID(), query.WaitsInLine})
 	} else {
 		s.out.add(answer)
 	}

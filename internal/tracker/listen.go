@@ -110,6 +110,9 @@ func (s *session) handle(m wire.Message, now time.Time, lockAndHandle func(*sess
 
 	switch m := m.(type) {
 	case *wire.Abandon:
+		if m.LeavesLine {
+			s.out.leaveLine()
+		}
 		return nil // Its queries have been answered by now.
 	case *wire.Catalog:
 		return takeCatalogFrom(t, s.conn, m)

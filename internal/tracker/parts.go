@@ -1,9 +1,11 @@
 package tracker
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -14,6 +16,7 @@ import (
 // A partedManifest is an answer to GetManifest that the outbox is to send as ManifestPart messages.
 type partedManifest struct {
 	*wire.Manifest
+	model manifest.ModelID
 	// waitsInLine is what the query has said. See wire.GetManifest.
 	waitsInLine bool
 }
@@ -40,7 +43,10 @@ func (o *outbox) sendInParts(m partedManifest) error {
 	if m.waitsInLine {
 		place := o.session.tracker.manifests.join(o.session.conn.Subnet())
 		defer place.leave()
-		if err := o.awaitPlace(place, added); err != nil {
+		switch err := o.awaitPlace(place, m.model, added); {
+		case errors.Is(err, errLeftLine):
+			return o.send([]wire.Message{new(wire.Manifest)})
+		case err != nil:
 			return err
 		}
 		noteSent = place.noteSent
@@ -71,8 +77,14 @@ func (o *outbox) setAdded(added chan<- struct{}) {
 	o.added = added
 }
 
-// awaitPlace blocks until a place is granted. Meanwhile it tells the peer that it is in line, and sends the messages that may overtake.
-func (o *outbox) awaitPlace(place *manifestPlace, added <-chan struct{}) error {
+var errLeftLine = errors.New("the peer has got the manifest from another")
+
+// awaitPlace blocks until a place is granted. Meanwhile it tells the peer that it is in line and who else has the
+// manifest, and sends the messages that may overtake.
+func (o *outbox) awaitPlace(place *manifestPlace, model manifest.ModelID, added <-chan struct{}) error {
+	left := make(chan struct{}, 1)
+	o.leftLine.Store(&left)
+	defer o.leftLine.Store(nil)
 	// The first word waits a moment, since on a fast uplink the line moves sooner than that.
 	remind := time.NewTimer(wire.Heartbeat / 10)
 	defer remind.Stop()
@@ -84,17 +96,45 @@ func (o *outbox) awaitPlace(place *manifestPlace, added <-chan struct{}) error {
 				return nil
 			case <-o.session.ctx.Done():
 				return o.session.ctx.Err()
+			case <-left:
+				return errLeftLine
 			case <-added:
 			case <-remind.C:
 				remind.Reset(wire.Heartbeat)
 				place.queue.review()
-				messages = append(messages, new(wire.ManifestPart))
+				messages = append(messages, &wire.ManifestPart{Holders: o.session.manifestHolders(model)})
 			}
 		}
 		if err := o.send(messages); err != nil {
 			return err
 		}
 	}
+}
+
+// leaveLine ends the peer's wait for a place, if there is one.
+func (o *outbox) leaveLine() {
+	if left := o.leftLine.Load(); left != nil {
+		select {
+		case *left <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// manifestHolders returns a few volunteers that have a model's manifest. Those are the sources of its first slice, which every chat needs.
+func (s *session) manifestHolders(model manifest.ModelID) (holders []wire.Peer) {
+	t := s.tracker
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !s.current {
+		return nil
+	}
+	for _, source := range t.index.Sources(s.peer, manifest.Ref{Model: model}, time.Now()) {
+		if source.Role != wire.Seed && len(holders) < wire.MaxManifestHolders {
+			holders = append(holders, source.Peer)
+		}
+	}
+	return holders
 }
 
 // awaitTurn blocks until the path has room, and the rate limits allow some bytes. Meanwhile it sends the messages that may overtake.

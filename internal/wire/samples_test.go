@@ -71,9 +71,9 @@ func trackerMessages() []wire.Message {
 		&wire.Sources{Lists: [][]wire.Source{{whole, other}, nil, {other, partial, whole}}, PauseMs: 1500},
 		&wire.GetDemand{Model: 1, Known: 2},
 		&wire.Demands{Slices: []wire.Demand{{Index: 1, Asked: 2, Of: 3}}, Digest: 4, Patch: true, PauseMs: 2500},
-		&wire.Abandon{Except: 1},
+		&wire.Abandon{Except: 1, LeavesLine: true},
 		&wire.GetManifest{Name: "big", InParts: true, WaitsInLine: true},
-		&wire.ManifestPart{Raw: []byte("part")},
+		&wire.ManifestPart{Raw: []byte("part"), Holders: []wire.Peer{peer}},
 		&wire.Manifest{Raw: []byte("raw"), Unsure: true},
 		&wire.GetStatus{},
 		&wire.Status{

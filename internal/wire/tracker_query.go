@@ -192,12 +192,23 @@ func (m *GetManifest) fields(c *codec) {
 // A peer that has set GetManifest.WaitsInLine may have to wait for the first part. It is sent an empty one in each Heartbeat meanwhile.
 type ManifestPart struct {
 	Raw []byte
+	// Holders, in an empty part, names some volunteers that use the model. They may be asked for the manifest meanwhile.
+	Holders []Peer
 }
+
+// MaxManifestHolders is the most peers that one ManifestPart may name.
+const MaxManifestHolders = 3
 
 // Kind implements Message.
 func (*ManifestPart) Kind() Kind { return KindManifestPart }
 
-func (m *ManifestPart) fields(c *codec) { c.bytes(&m.Raw, MaxPeerFieldBytes) }
+func (m *ManifestPart) fields(c *codec) {
+	c.bytes(&m.Raw, MaxPeerFieldBytes)
+	if c.ended() {
+		return
+	}
+	list(c, &m.Holders, MaxManifestHolders, (*codec).peer)
+}
 
 // Manifest carries a model's manifest, in answer to GetManifest.
 type Manifest struct {

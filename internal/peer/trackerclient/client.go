@@ -190,6 +190,7 @@ func (c *Client) Run(ctx context.Context) error {
 	defer running.Wait()
 	defer c.holdings.Watch(c.noteEvent)()
 	serveProofs(ctx, c)
+	serveManifests(ctx, c)
 	running.Go(func() {
 		c.book.keepSaved(ctx, func(err error) {
 			c.log.Warn("cannot save the list of known peers, so the next start will need a tracker to find any", "error", err)

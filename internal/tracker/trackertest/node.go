@@ -48,7 +48,7 @@ type Node struct {
 	Host     *network.Host
 	Metadata *metadata.Store
 	Store    *store.Store
-	// Upload caps the node's proofs. It begins with no limit.
+	// Upload caps the node's proofs and manifests. It begins with no limit.
 	Upload *rate.Limiter
 	// Holdings is the slices that the node serves, after any Disguise.
 	Holdings      store.Reader
@@ -105,8 +105,9 @@ func (n *Node) Start() *Node {
 	n.Metadata, err = metadata.Open(filepath.Join(n.Dir, "library"), invite)
 	s.must(err)
 	n.closers = append(n.closers, n.Metadata)
+	n.Upload = rate.NewLimiter(rate.Inf, 1)
 	if n.role == wire.Tracker {
-		n.Tracker = tracker.New(tracker.Config{Host: n.Host, Key: n.key, Metadata: n.Metadata, NewSwarm: n.NewSwarm})
+		n.Tracker = tracker.New(tracker.Config{Host: n.Host, Key: n.key, Metadata: n.Metadata, NewSwarm: n.NewSwarm, Uplink: network.NewCap(n.Upload)})
 		n.Tracker.SetUnpaced(true)
 		run(n.Tracker.Run)
 		return n
@@ -117,7 +118,6 @@ func (n *Node) Start() *Node {
 		holdings = n.Disguise(holdings)
 	}
 	n.Holdings = holdings
-	n.Upload = rate.NewLimiter(rate.Inf, 1)
 	n.TrackerClient = trackerclient.New(trackerclient.Config{
 		Host: n.Host, Metadata: n.Metadata, Holdings: holdings, VoucherFile: filepath.Join(n.Dir, "voucher"), Served: n.served, Upload: n.Upload,
 	})
