@@ -14,8 +14,12 @@ import "github.com/kestrel-commons/kestrel/internal/wire"
 func (l *downlink) worth(savedS, bytes float64) float64 { return savedS * l.capacity() / bytes }
 
 // worth returns the worth of fetching a slice on a guess. A right guess saves the slice's own time in the downlink.
-// If a reply needs the slice, it also saves a stop of the engine, which is worth stopWorth.
-func (c chances) worth(stopWorth float64) float64 { return c.inTurn + c.inReply*stopWorth }
+// If a reply needs the slice, it also saves a stop of the engine, which is worth stopWorth. Nobody knows how long the present reply
+// will be, so the saving counts whether it falls to that one or to the next.
+func (c chances) worth(stopWorth float64) float64 {
+	inLaterTurn := c.ever - c.inTurn
+	return c.ever + (c.inReply+inLaterTurn)*stopWorth
+}
 
 // prompting reports whether a turn is under way, and has not written a token yet.
 func (t *turn) prompting() bool { return t.inProgress() && !t.replying() }
