@@ -24,6 +24,10 @@ const (
 	// minCeilingBytesPerS is the lowest cap on a connection's packet rate, which leaves room for control messages.
 	minCeilingBytesPerS = 48e3
 
+	// A full window may be exceeded by one packet after minProbeGap, or probeGapTrips round trips, of silence in both directions.
+	minProbeGap   = 500 * time.Millisecond
+	probeGapTrips = 3
+
 	// timeEvery is how often a packet is chosen to have its round trip measured.
 	timeEvery = 10 * time.Millisecond
 	// maxTimedPackets bounds the list of packets being timed, which fills up only if acknowledgements stop.
@@ -52,6 +56,8 @@ type governedWindow struct {
 	rtt congestion.RTTStatsProvider
 	// nextSend is when the cap on the packet rate next allows a packet.
 	nextSend monotime.Time
+	// activeAt is when a packet that asks for an acknowledgement was last sent, or any was acknowledged.
+	activeAt monotime.Time
 	// timed lists the packets in flight whose round trips are being measured, in order.
 	timed []timedPacket
 }
@@ -87,7 +93,14 @@ func (w *governedWindow) GetCongestionWindow() congestion.ByteCount {
 }
 
 func (w *governedWindow) CanSend(inFlight congestion.ByteCount) bool {
-	return inFlight < w.GetCongestionWindow()
+	return inFlight < w.GetCongestionWindow() || w.mayProbe(monotime.Now())
+}
+
+// mayProbe reports whether a packet may go beyond the window, because none has been sent or acknowledged for a long time. QUIC
+// doubles its own wait between such probes without bound, so it would stay silent after an outage for as long again.
+// It asks only when something wakes it, such as a packet from the peer, so a dead peer is sent no more than before.
+func (w *governedWindow) mayProbe(now monotime.Time) bool {
+	return now.Sub(w.activeAt) > max(minProbeGap, probeGapTrips*w.rtt.SmoothedRTT())
 }
 
 func (w *governedWindow) HasPacingBudget(now monotime.Time) bool           { return !w.nextSend.After(now) }
@@ -100,6 +113,7 @@ func (w *governedWindow) OnPacketSent(
 	if !elicitsAck {
 		return
 	}
+	w.activeAt = now
 	w.crawl.sent(number)
 	w.jam.sent(bytes)
 	ceiling := max(ceilingRatio*float64(w.bytesPerS.Load()), minCeilingBytesPerS)
@@ -129,6 +143,7 @@ func (w *governedWindow) OnCongestionEvent(_ congestion.PacketNumber, lostBytes,
 func (w *governedWindow) OnPacketAcked(number congestion.PacketNumber, bytes, _ congestion.ByteCount, now monotime.Time) {
 	w.sent.Add(1)
 	w.inFlightBytes.Add(-int64(bytes))
+	w.activeAt = now
 	w.crawl.acked(now, number, bytes)
 	w.jam.acked(now, bytes)
 	w.ackedBytes.Add(max(0, int64(bytes)-packetOverhead))
