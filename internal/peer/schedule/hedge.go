@@ -165,6 +165,9 @@ func (h *hedger) minGainS(from, to *neighbour, w *want) float64 {
 	if !w.awaited() && !d.seemsDead(from) {
 		return h.StalledS
 	}
+	if d.thin.spares(d, from) && !d.isThin(to) {
+		return 0 // A chunk that comes twice costs the downlink far less than waiting for a thin uplink does.
+	}
 	return d.prefetch.price(to) / d.link.worth(h.TakeoverShare, w.chunkBytes)
 }
 
