@@ -175,6 +175,10 @@ func (n *neighbour) ahead(class wire.Class) (bytes float64) {
 // rate that it would reach with the downlink to itself. So if it has had its whole share of the downlink, it is taken at its word.
 func (d *downloader) measureDelivery(n *neighbour, bytes float64) {
 	takenS := n.owingS(d.now)
+	if isFirst := n.owedSince > n.deliveredAt; isFirst {
+		// A lost packet puts all of a run of batches off by one round trip. A source that is asked for little would seem slow by that, and be asked for less.
+		takenS = min(takenS, max(takenS-n.rttS, bytes/d.advertisedRate(n.uplink, 0)))
+	}
 	if bytes >= takenS*d.link.equalShare() {
 		takenS = min(takenS, bytes/d.advertisedRate(n.uplink, 0))
 	}
