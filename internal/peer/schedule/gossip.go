@@ -26,6 +26,8 @@ type gossip struct {
 	nextSend instant
 	// allToldAt is when every neighbour that subscribes to this node's list of slices was last found to be up to date.
 	allToldAt instant
+	// wishersToldAt is when tellWishers last looked for news.
+	wishersToldAt instant
 }
 
 // follow asks every neighbour to announce its slices of the models that this node is fetching, and to stop for all other models.
@@ -123,6 +125,40 @@ func (g *gossip) announce() instant {
 		}
 	}
 	return g.nextSend
+}
+
+// tellWishers tells each neighbour of new chunks of the slices that it has asked this node to pass on, every QuickTickS. It can ask
+// for none before it hears of them, so the usual wait for a Have would be added to each of its stops. It returns when it should be called again.
+func (g *gossip) tellWishers() instant {
+	if !slices.ContainsFunc(g.models, func(m *model) bool { return m.changedAt > g.wishersToldAt }) {
+		return never
+	}
+	if due := g.wishersToldAt.plus(g.QuickTickS + g.cpu.graceS()); g.now < due {
+		return due
+	}
+	g.wishersToldAt = g.now
+	for _, n := range g.neighbours {
+		for _, v := range n.views {
+			if v.hasNews() && g.hasNeededNews(v) {
+				g.tell(n, v)
+			}
+		}
+	}
+	return never
+}
+
+// hasNeededNews reports whether a slice that a neighbour's current wish needs has grown since the neighbour was last told.
+func (g *gossip) hasNeededNews(v *view) bool {
+	if v.wish == nil || !g.isCurrent(v.wishedAt) {
+		return false
+	}
+	m := v.model
+	return slices.ContainsFunc(v.wish.Needed, func(index uint32) bool {
+		if w := g.wants.byRef[m.ref(index)]; w != nil {
+			return w.gainedAt > v.toldAt
+		}
+		return m.contains(index) && m.held.has(index) && !v.told.has(index)
+	})
 }
 
 // mostUrgent returns the most urgent of the neighbours that subscribe to this node's list of slices and are not up to date, or nil
