@@ -74,7 +74,7 @@ func (g *guesses) rank(held bitset) {
 	g.filledTiers = 0
 	g.foreseen = 0
 	add := func(index uint32, c chances) {
-		tier := min(int(math.Ceil(c.worth(g.stopWorth)*tiersPerUnit)), tiers-1)
+		tier := min(int(math.Ceil(g.forecast.worth(c, g.stopWorth)*tiersPerUnit)), tiers-1)
 		if g.byWorth[tier] == nil {
 			g.byWorth[tier] = make(bitset, len(held))
 		}

@@ -14,11 +14,17 @@ import "github.com/kestrel-commons/kestrel/internal/wire"
 func (l *downlink) worth(savedS, bytes float64) float64 { return savedS * l.capacity() / bytes }
 
 // worth returns the worth of fetching a slice on a guess. A right guess saves the slice's own time in the downlink.
-// If a reply needs the slice, it also saves a stop of the engine, which is worth stopWorth. Nobody knows how long the present reply
-// will be, so the saving counts whether it falls to that one or to the next.
-func (c chances) worth(stopWorth float64) float64 {
-	inLaterTurn := c.ever - c.inTurn
-	return c.ever + (c.inReply+inLaterTurn)*stopWorth
+// If a reply needs the slice, it also saves a stop of the engine, which is worth stopWorth.
+func (c chances) worth(stopWorth float64) float64 { return c.inTurn + c.inReply*stopWorth }
+
+// worth returns the worth of guessing a slice that is not drafted. Nobody knows how long a reply will be, so once one has begun,
+// any use within the horizon counts. A prompt looks no further than a typical reply, since it may guess at uplinks that others need.
+func (f *forecast) worth(c chances, stopWorth float64) float64 {
+	if f.replying {
+		c.inReply += c.ever - c.inTurn
+		c.inTurn = c.ever
+	}
+	return c.worth(stopWorth)
 }
 
 // prompting reports whether a turn is under way, and has not written a token yet.
