@@ -124,3 +124,26 @@ func TestAMissWaitsForOnlyOneBatchOfItsChatsGuessesWhichInheritsItsRank(t *testi
 		t.Errorf("after a miss, the batches are %+v", n.unwritten)
 	}
 }
+
+func TestALoneChatsOwnLoadDoesNotKeepItFromGuessingAtASource(t *testing.T) {
+	for name, c := range map[string]struct {
+		receivedShare float64
+		rival, spare  bool
+	}{
+		"it receives all of the uplink": {receivedShare: 1, spare: true},
+		"it receives little":            {receivedShare: 0.2},
+		"another chat is under way":     {receivedShare: 1, rival: true},
+	} {
+		l, sources := newReplyingAmong(1)
+		n := sources[0]
+		l.Want(manifest.Ref{Index: 1}, wire.ClassDemand)
+		n.load = 0.9
+		l.download.delivered(n, nil, manifest.ChunkSet{}, c.receivedShare*n.uplink*recentS, 0)
+		if c.rival {
+			l.download.prefetch.rivalSeenAt = l.now
+		}
+		if spare := l.download.prefetch.isSpare(n); spare != c.spare {
+			t.Errorf("%s: the source is spare: %v", name, spare)
+		}
+	}
+}

@@ -73,11 +73,15 @@ func (p *prefetcher) watchRivals() {
 // chat nearby has a claim on an origin, which alone has the rarest slices.
 //
 // A source that is not asked sends no updates, so its load counts only if this node's chat has fetched lately, and its
-// queueing only if it has delivered lately.
+// queueing only if it has delivered lately. Where no other chat is known, as much of the load as this node receives is taken for its own.
 func (p *prefetcher) isSpare(n *neighbour) bool {
 	lately := func(at instant) bool { return p.now.since(at) < evidenceS }
 	claimed := n.isOrigin() && lately(p.rivalSeenAt)
-	loaded := n.load > p.SpareLoad && lately(p.download.progressAt[wire.ClassDemand])
+	othersLoad := n.load
+	if isSending := p.now.since(n.deliveredAt) < recentS; isSending && !lately(p.rivalSeenAt) {
+		othersLoad -= p.download.link.recent.rate(p.now) / p.uplinkOf(n)
+	}
+	loaded := othersLoad > p.SpareLoad && lately(p.download.progressAt[wire.ClassDemand])
 	contended := n.keepsAsksWaiting() && lately(n.deliveredAt)
 	return !claimed && !loaded && !contended
 }
