@@ -18,6 +18,8 @@
 | Share always, in the new records. | One condition fewer. But an old tab could not send beside any attachment, and ed313c81 could not read the browser after a step back. |
 | Keep the text in one branch, and point at that. | A stale tab's Retry can change a turn, and every branch that points at it. |
 
-**Cost.** Up to a fifth of the storage may go on copies, and two families no longer share a text. Beyond the million, an old tab cannot send in a conversation that has a shared text. It shows an error, and a branch that says to reload.
+An outside test broke the first form of those records twice. A sleeping old tab heard late that one had been swept, and deleted the text that had since been stored under the same key; so no key is used twice. And an old tab could chat on in such a record, which no new tab shows; so that send now fails, and the message stays only on the screen.
 
-**Test.** `TestWhatATabOfAnEarlierReleaseExportsCanBeImportedWhole`. With a real tab of ed313c81, attachments of 1,100 and of 1,320,000 characters were exported and imported.
+**Cost.** Up to a fifth of the storage may go on copies, and two families no longer share a text. Beyond the million, an old tab cannot send in a conversation that has a shared text. It shows an error, and a branch that says to reload. If a branch's first prompt is shared, it sends nowhere until then.
+
+**Test.** `TestWhatATabOfAnEarlierReleaseExportsCanBeImportedWhole`, `TestATextThatIsStoredAgainGetsANewKey`, and two scripts in `test/outside/page` with a real tab of ed313c81: the one of this name, and `old-tab-deletes-a-saved-attachment`.

@@ -194,6 +194,18 @@ func TestWhatATabOfAnEarlierReleaseExportsCanBeImportedWhole(t *testing.T) {
 	}
 }
 
+func TestATextThatIsStoredAgainGetsANewKey(t *testing.T) {
+	t.Parallel()
+	got := scriptedPage(t).text(`import("./assets/texts.js").then(({ shared, sweep }) => {
+		const store = () => shared("x".repeat(2000), "family", true).stored;
+		const [first, same] = [store(), store()];
+		sweep();
+		return [first === same, first === store()].join() })`)
+	if got != "true,false" {
+		t.Errorf("a text has the same key before a sweep, and after it: %s", got)
+	}
+}
+
 func TestTheEditBoxKeepsItsTextAndItsCursor(t *testing.T) {
 	t.Parallel()
 	const boxes = `[...document.querySelectorAll(".editor textarea")].map((box) => box.value)`

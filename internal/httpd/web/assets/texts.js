@@ -26,18 +26,11 @@ const storedText = (id) => JSON.parse(localStorage.getItem(keyPrefix + id) ?? "{
 export const isRoomy = (length) => Object.values(localStorage).reduce((sum, value) => sum + value.length, length) <= roomyLength;
 
 /**
- * idFor returns the id of the record that has a text, or else the free one that it would get.
- * @param {string} text
- * @param {string} family
+ * referenceTo returns what stands for a record's text. Without toString, an earlier release's tab fails where it would send
+ * "[object Object]" to the model.
+ * @param {string} id
  */
-function idFor(text, family) {
-  let hash = 0;
-  for (let i = 0; i < text.length; i++) hash = (Math.imul(hash, 31) + text.charCodeAt(i)) >>> 0;
-  for (; ; hash++) {
-    const id = `${idPrefix}${text.length}-${hash} of ${family}`;
-    if ((storedText(id) ?? text) === text) return id;
-  }
-}
+const referenceTo = (id) => ({ stored: id, toString: null });
 
 /**
  * shared returns what to store in a text's place. It throws if the browser's storage is full.
@@ -47,14 +40,17 @@ function idFor(text, family) {
  */
 export function shared(text, family, mayAdd) {
   if (!text || text.length < minLength) return text;
-  const id = idFor(text, family);
-  if (localStorage.getItem(keyPrefix + id) === null) {
-    if (!mayAdd) return text;
-    const turns = [{ id, prompt: "Kestrel has been upgraded, so reload this page.", content: "", reasoning: "" }];
-    localStorage.setItem(keyPrefix + id, JSON.stringify({ id, family, branchedAt: Date.now(), savedAt: 0, model: "", settings: {}, turns, text }));
-  }
-  // Without toString, an earlier release's tab fails where it would send "[object Object]" to the model.
-  return { stored: id, toString: null };
+  const stem = `${idPrefix}of ${JSON.stringify(family)} ${text.length} `;
+  const candidates = Object.keys(localStorage).filter((key) => key.startsWith(keyPrefix + stem)).map((key) => key.slice(keyPrefix.length));
+  const found = candidates.find((id) => storedText(id) === text);
+  if (found) return referenceTo(found);
+  if (!mayAdd) return text;
+  // No id is used twice, since an earlier release's tab deletes a record again when it hears, however late, that it has been deleted.
+  const id = stem + crypto.getRandomValues(new Uint32Array(2)).join("-");
+  // The reference keeps such a tab from chatting on in this record.
+  const turns = [{ id, prompt: "", content: "Kestrel has been upgraded, so reload this page.", reasoning: "", files: [{ name: "text", text: referenceTo(id) }] }];
+  localStorage.setItem(keyPrefix + id, JSON.stringify({ id, family, branchedAt: Date.now(), savedAt: 0, model: "", settings: {}, turns, text }));
+  return referenceTo(id);
 }
 
 /**
