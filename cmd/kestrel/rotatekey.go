@@ -64,7 +64,7 @@ and seed new keys, removes every other seed, and revokes every named invite. Res
 				return errors.New("this machine has never heard from the swarm, which may have a later key that a new one would not overrule; " +
 					"start `kestrel host`, wait until volunteers have connected, and try again, or add --force")
 			default:
-				err = folder.RotateStolenKey()
+				err = publish.AnswerTheft(folder, hosting.SeedID(env.dir))
 			}
 			if err != nil {
 				return root.explain(err)

@@ -41,6 +41,15 @@ func formerSeed(dir datadir.Dir, c catalog.Catalog, id wire.PeerID) wire.PeerID 
 	return wire.PeerID{}
 }
 
+// SeedID returns the id of this machine's seed, or zero if it has no key.
+func SeedID(dir datadir.Dir) wire.PeerID {
+	key, err := node.ReadKey(dir.Node(wire.Seed))
+	if err != nil {
+		return wire.PeerID{}
+	}
+	return wire.PeerID(key.Public().(ed25519.PublicKey))
+}
+
 // outlivesServer reports whether a new seed runs beside a later tracker, while neither the first tracker nor the first seed answers.
 // The operator has then moved here, since a spare is set up while the server runs.
 func outlivesServer(ctx context.Context, c catalog.Catalog, id wire.PeerID, cfg node.Config, swarm *datadir.Copies) bool {

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -8,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // This file keeps a folder that is out of date from helping those whom the swarm has dismissed.
@@ -48,17 +50,24 @@ func revertDismissedWithdrawals(d *draft, base, ours, theirs catalog.Catalog) ca
 }
 
 // keepDismissals takes from the answer to a theft the seeds and the leave to publish that theirs has taken away since base. The folder
-// may be older than the operator's own change, and it is safe to be without either. The server's seed stays unless the new charter,
-// which no thief can have made, has moved the server.
-func keepDismissals(d *draft, base, theirs catalog.Catalog, charter catalog.Charter) {
+// may be older than the operator's own change, and it is safe to be without either. The server is left a seed, unless the new charter,
+// which no thief can have made, has moved it.
+func keepDismissals(d *draft, base, theirs catalog.Catalog, charter catalog.Charter, ownSeed wire.PeerID) {
 	hasMoved := len(d.Trackers) > 0 && !reflect.DeepEqual(d.Trackers[0], charter.Trackers[0])
 	var lost []string
 	for _, id := range without(base.Seeds, theirs.Seeds...) {
-		if slices.Contains(d.Seeds, id) && (hasMoved || !d.parent.IsOperatorsSeed(id)) {
-			d.removeSeeds(id)
-			d.banStolen(id)
-			lost = append(lost, fmt.Sprintf("seed %v", id))
+		place := slices.Index(d.Seeds, id)
+		if place < 0 || (!hasMoved && id == cmp.Or(ownSeed, d.parent.Seeds[0])) {
+			continue
 		}
+		isReplacedHere := ownSeed != wire.PeerID{} && !slices.Contains(slices.Concat(d.Seeds, d.BannedPeers, theirs.BannedPeers), ownSeed)
+		if place == 0 && !hasMoved && isReplacedHere {
+			d.Seeds[0] = ownSeed
+			d.addSeed(ownSeed, d.SeedAddrs[id])
+		}
+		d.removeSeeds(id)
+		d.banStolen(id)
+		lost = append(lost, fmt.Sprintf("seed %v", id))
 	}
 	for _, key := range publishersOf(d.Catalog) {
 		taken := strings.Fields(base.Publishers[key])

@@ -102,3 +102,19 @@ func TestTheAnswerToATheftInABackupListsNoSeedThatAMoveHasLeftBehind(t *testing.
 		t.Error("the seed is trusted again")
 	}
 }
+
+func TestTheAnswerToATheftInABackupSparesOnlyTheSeedWhoseKeyIsHere(t *testing.T) {
+	first, spare, rekeyed := wire.PeerID{2}, wire.PeerID{3}, wire.PeerID{4}
+	const addr = "server.example:1"
+	swarm := newPublicFolder(t)
+	check(t, swarm.SetSeeds(nil), swarm.ListSeed(first, wire.PeerID{}, addr), swarm.ListSeed(spare, wire.PeerID{}, ""))
+	backup := backUp(t, swarm)
+	check(t, swarm.RemoveSeed(spare), swarm.ListSeed(rekeyed, first, ""))
+	for _, own := range []wire.PeerID{first, rekeyed} {
+		f := backUp(t, backup)
+		check(t, AnswerTheft(hearing(f, swarm), own))
+		if c := must(f.Catalog()); !slices.Equal(c.Seeds, []wire.PeerID{own}) || c.SeedAddrs[own] != addr {
+			t.Errorf("beside the seed %v, the catalogue says %q", own, facts(c))
+		}
+	}
+}

@@ -128,7 +128,10 @@ func (d *draft) retiringEarlierKeys(charter catalog.Charter, copies ...verifiedC
 // signed or will sign. Of the swarm's copies it takes only the charters, which no thief can have made.
 // Nodes then run a model that the folder's catalogue does not list only for a user who asks for that
 // exact version.
-func (f *Folder) RotateStolenKey() error {
+func (f *Folder) RotateStolenKey() error { return AnswerTheft(f, wire.PeerID{}) }
+
+// AnswerTheft is Folder.RotateStolenKey, on a machine whose seed has the given id. That is zero if it has no seed.
+func AnswerTheft(f *Folder, ownSeed wire.PeerID) error {
 	copies := slices.Concat(f.copies(), f.History.followedCopies())
 	if err := unfollow(f); err != nil {
 		return err
@@ -152,7 +155,7 @@ func (f *Folder) RotateStolenKey() error {
 				if !found {
 					base = d.parent
 				}
-				keepDismissals(d, base, theirs.Catalog, charter)
+				keepDismissals(d, base, theirs.Catalog, charter, ownSeed)
 			}
 		}
 		if len(d.parent.Thefts) == 0 {
