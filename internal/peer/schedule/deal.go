@@ -11,6 +11,9 @@ import (
 // dealWindows is the longest stop that is dealt, in windows of the downlink. A longer one keeps all its sources busy in any case.
 const dealWindows = 2
 
+// dealer divides a reply's stop among its sources.
+type dealer struct{ download *downloader }
+
 // A hand is what one source is dealt of a slice.
 type hand struct {
 	lane
@@ -19,7 +22,8 @@ type hand struct {
 }
 
 // deal asks for the chunks at which a reply has stopped. What no source could deliver in time is left to refill.
-func (d *downloader) deal() {
+func (r dealer) deal() {
+	d := r.download
 	longestS := dealWindows * d.link.windowS()
 	if !d.turn.replying() || d.downlinkS > longestS || d.cpu.overloaded() {
 		return
@@ -27,13 +31,14 @@ func (d *downloader) deal() {
 	for _, w := range d.wants.unasked[wire.ClassDemand] {
 		// The chunks that only an origin has are asked for by its own rules.
 		if atVolunteers := w.unasked().Minus(w.nearby).Empty(); atVolunteers && w.awaited() && w.hasCaller() {
-			d.dealSlice(w, min(d.due.since(d.now), longestS))
+			r.dealSlice(w, min(d.due.since(d.now), longestS))
 		}
 	}
 }
 
 // dealSlice deals out as many of a slice's chunks as can arrive within some time.
-func (d *downloader) dealSlice(w *want, withinS float64) {
+func (r dealer) dealSlice(w *want, withinS float64) {
+	d := r.download
 	var hands []hand
 	for _, n := range d.neighbours {
 		if offer := d.offer(n, w).Intersect(w.unasked()); !offer.Empty() && len(n.asks) < maxQueue && d.slow.admits(n) {
