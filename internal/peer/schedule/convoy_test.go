@@ -31,3 +31,25 @@ func TestChatsThatReachALayerTogetherAskTheSeedForDifferentSlices(t *testing.T) 
 		}
 	}
 }
+
+// Its wishes would never be sent, so no spreader would fetch for it.
+func TestAPrivateChatTellsABusySeedThatItHasNoOtherSource(t *testing.T) {
+	n := newNode(t, wire.Peer{Role: wire.Chatter}, 0, false)
+	n.Private = true
+	seed := n.addPeer("seed")
+	seed.Role = wire.Seed
+	seed.has[0] = true
+	seed.load = 1
+	seed.connect()
+	fast := n.addPeer("fast")
+	fast.uplink.chunksPerS = 400
+	fast.connect()
+	n.run(time.Second, never)
+
+	n.BeginTurn()
+	n.Want(ref(0), wire.ClassDemand)
+	n.run(time.Second, never)
+	if fast.wished || !seed.toldSole {
+		t.Errorf("a wish was made: %v; the seed was told that it is the only source: %v", fast.wished, seed.toldSole)
+	}
+}

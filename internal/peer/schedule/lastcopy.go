@@ -56,8 +56,11 @@ func (r restorations) expire(now instant) {
 	maps.DeleteFunc(r, func(_ wire.Restoration, record *restoration) bool { return now.since(record.vouchedAt) > restorationS })
 }
 
-// stallsChat reports whether a chat waits for an ask, and has no other source.
-func (q *queued) stallsChat() bool { return q.Class == wire.ClassDemand && q.ElsewhereBytesPerS == 0 }
+// stallsChat reports whether a chat waits for a requester's ask, which has no other source. The requester may be the chat's spreader.
+func (n *neighbour) stallsChat(q *queued) bool {
+	forChat := q.Class == wire.ClassDemand || (q.Class == wire.ClassPrefetch && n.sponsor != 0)
+	return forChat && q.ElsewhereBytesPerS == 0
+}
 
 // favoursLastCopies reports whether restorations may still go ahead of the asks that another peer could serve. A tracker may be
 // wrong, and those peers may be slow, so the repairs do not get the whole uplink.
