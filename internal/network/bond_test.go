@@ -58,6 +58,12 @@ func TestWithoutUDPAWriterThatTCPHoldsBackGetsLanes(t *testing.T) {
 				}
 				return min(streamsWith(hosts[0], hosts[1]), streamsWith(hosts[1], hosts[0])) > 2
 			})
+			eventually(t, "the lanes to leave the places for callers free", func() bool {
+				a := hosts[1].admission
+				a.mu.Lock()
+				defer a.mu.Unlock()
+				return a.quota.taken == 1
+			})
 			enough.Store(true)
 			_, readErr := io.Copy(got, reader)
 			reader.Close()
@@ -68,5 +74,12 @@ func TestWithoutUDPAWriterThatTCPHoldsBackGetsLanes(t *testing.T) {
 				return streamsWith(hosts[0], hosts[1])+streamsWith(hosts[1], hosts[0]) == 0
 			})
 		})
+	}
+}
+
+func TestAnOwnerWhoLowersTheLimitOnConnectionsGetsFewLanes(t *testing.T) {
+	lanes := func(maxConns int) int { return bondLanesFor(maxConns, Config{MaxConns: maxConns}.sparesRouter()) }
+	if lanes(volunteerConns-1) >= volunteerConns/2 || lanes(volunteerConns) <= volunteerConns || lanes(seedConns) > maxDescriptors/2 {
+		t.Errorf("%d, %d and %d lanes", lanes(volunteerConns-1), lanes(volunteerConns), lanes(seedConns))
 	}
 }

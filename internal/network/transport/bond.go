@@ -170,7 +170,7 @@ func (b *bond) attach(lane *Stream, released func()) {
 	c := &carrier{Stream: lane, released: released, used: true}
 	b.lanes = append(b.lanes, c)
 	go b.receive(c)
-	b.limitUnsent(c)
+	b.tune(c)
 	switch {
 	case b.err != nil:
 		b.drop(c)
@@ -194,6 +194,14 @@ func (b *bond) setFrameBytes(bytes int) {
 	for _, c := range b.carriers() {
 		b.limitUnsent(c)
 	}
+}
+
+// tune readies a new carrier. The whole stream waits for a timeout on any of them, so that is made short.
+func (b *bond) tune(c *carrier) {
+	if c.tcp != nil {
+		repeatSooner(c.tcp)
+	}
+	b.limitUnsent(c)
 }
 
 // limitUnsent lets the kernel queue one frame on a carrier.

@@ -99,7 +99,7 @@ func newBondKeeper(p *Stream, dial LaneDialer) *bondKeeper {
 func (k *bondKeeper) bind(framed *framedConn) net.Conn {
 	p := k.stream
 	k.bond = newBond(&Stream{Conn: framed, tcp: p.tcp, finish: p.finish}, p.sockets.windowBytes, k.dialUpTo)
-	k.limitUnsent(k.first)
+	k.tune(k.first)
 	p.bond.Store(k.bond)
 	return k.bond
 }
