@@ -32,8 +32,10 @@ const (
 	// maxEarlyFrames bounds the frames that wait for an earlier one, however short they are.
 	maxEarlyFrames = 1024
 
-	// laneIdleTime is how long a lane may carry nothing before it is closed.
-	laneIdleTime = 10 * time.Second
+	// laneIdleTime is how long a lane may carry nothing before it is closed. That outlasts a user's pause between two turns.
+	laneIdleTime = 45 * time.Second
+	// untimedEvery is how often a bond may leave its probes untimed while it awaits its first lanes.
+	untimedEvery = 10 * time.Second
 	// carriedMemory is the time over which the use of a bond's lanes is judged.
 	carriedMemory = 3 * time.Second
 )

@@ -115,12 +115,16 @@ func TestABondHoldsNoMoreThanItsWindowBehindAStalledLane(t *testing.T) {
 func TestIdleLanesAreClosedThoughShortMessagesGoOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b, open := bondedPair(t, time.Millisecond, time.Millisecond)
+		began := time.Now()
 		for range 3 * laneIdleTime / time.Second {
 			a.Write([]byte("have"))
 			if _, err := io.ReadFull(b, make([]byte, 4)); err != nil {
 				t.Fatal(err)
 			}
 			time.Sleep(time.Second)
+			if isPause := time.Since(began) < 40*time.Second; isPause && open.Load() != 4 {
+				t.Fatalf("a lane was closed after only %v", time.Since(began))
+			}
 		}
 		sent := randomBytes(50_000)
 		go b.Write(sent)

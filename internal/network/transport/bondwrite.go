@@ -61,7 +61,7 @@ func (b *bond) awaitCarrier(leftBytes int, isShort bool) (_ *carrier, number uin
 
 func (b *bond) noteHeldAlone() {
 	isHeld := !b.blockedSince.IsZero() && time.Since(b.blockedSince) > governor.Beat
-	if isHeld && len(b.lanes) == 0 && time.Since(b.heldAloneAt) > laneIdleTime {
+	if isHeld && len(b.lanes) == 0 && time.Since(b.heldAloneAt) > untimedEvery {
 		b.heldAloneAt = time.Now()
 	}
 }

@@ -14,6 +14,8 @@ const (
 	moveRatio = 2
 	// refusalTime is how long a bond that could not be given a lane is refused without another look.
 	refusalTime = time.Second
+	// redialTime is the least time in which a node dials a whole quota of lanes again.
+	redialTime = 10 * time.Second
 )
 
 // A laneQuota bounds the lanes of all of a node's bonds, and how often it dials one. When they run short, it moves them to where they
@@ -38,7 +40,7 @@ func (s *Sockets) SetMaxBondLanes(lanes int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.capacity = lanes
-	q.dials = rate.NewLimiter(rate.Limit(float64(lanes)/laneIdleTime.Seconds()), lanes)
+	q.dials = rate.NewLimiter(rate.Limit(float64(lanes)/redialTime.Seconds()), lanes)
 	if q.holders == nil {
 		q.holders = make(map[*bond]struct{})
 	}
