@@ -78,8 +78,8 @@ func TestWithoutUDPAWriterThatTCPHoldsBackGetsLanes(t *testing.T) {
 }
 
 func TestAnOwnerWhoLowersTheLimitOnConnectionsGetsFewLanes(t *testing.T) {
-	lanes := func(maxConns int) int { return bondLanesFor(maxConns, Config{MaxConns: maxConns}.sparesRouter()) }
-	if lanes(volunteerConns-1) >= volunteerConns/2 || lanes(volunteerConns) <= volunteerConns || lanes(seedConns) > maxDescriptors/2 {
+	lanes := func(maxConns int) int { return bondLanesFor(maxConns, 30, Config{MaxConns: maxConns}.sparesRouter()) }
+	if lanes(volunteerConns-1) != volunteerConns-31 || lanes(volunteerConns) <= volunteerConns || lanes(seedConns) > maxDescriptors/2 {
 		t.Errorf("%d, %d and %d lanes", lanes(volunteerConns-1), lanes(volunteerConns), lanes(seedConns))
 	}
 }

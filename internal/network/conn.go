@@ -133,6 +133,9 @@ func (h *Host) countConn(from netip.Addr, withTracker bool, change int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.conns.add(from, change)
+	if h.sparesRouter {
+		h.limitBondLanes()
+	}
 	if withTracker {
 		h.trackerConns += change
 	}

@@ -24,13 +24,19 @@ func (h *Host) laneDialer(p *transport.Stream, path Path) transport.LaneDialer {
 }
 
 // bondLanesFor returns how many lanes a node's streams without UDP may have together, given its limit on connections. On a lossy path
-// their rate is in proportion to that. They take far less of a router's table than birthday punches do, which need UDP.
-func bondLanesFor(maxConns int, sparesRouter bool) int {
+// their rate is in proportion to that.
+// An owner who has lowered that limit means it, so the lanes then get only what the connections leave of it.
+func bondLanesFor(maxConns, conns int, sparesRouter bool) int {
 	const lanesPerConn = 3
 	if sparesRouter {
-		return maxConns / 2
+		return max(0, maxConns-conns)
 	}
 	return min(lanesPerConn*maxConns, maxDescriptors/4)
+}
+
+// limitBondLanes applies bondLanesFor. The lock must be held.
+func (h *Host) limitBondLanes() {
+	h.sockets.SetMaxBondLanes(bondLanesFor(h.conns.capacity, h.conns.taken, h.sparesRouter))
 }
 
 // sparesRouter reports whether the owner has lowered the limit on connections, as for a router that fails with many.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network/governor"
@@ -68,6 +69,37 @@ func (d *laneDemand) step(now time.Duration, totals bondTotals, allowedBytesPerS
 	return wish, carrierBytesPerS
 }
 
+// A laneBackoff keeps a bond from dialling lanes that its peer has no room for, since each dial takes a place in both routers'
+// tables. After a failure it rests, for longer each time, and then dials one lane, and one more at once for each that succeeds.
+type laneBackoff struct {
+	sync.Mutex
+	// pending counts the dials in progress, and maxPending bounds them unless it is zero.
+	pending, maxPending int
+	rest                time.Duration
+	restUntil           time.Time
+}
+
+// allows reports whether one more lane may be dialled now. The lock must be held.
+func (b *laneBackoff) allows() bool {
+	return b.pending < cmp.Or(b.maxPending, maxBondLanes) && !time.Now().Before(b.restUntil)
+}
+
+func (b *laneBackoff) ended(succeeded bool) {
+	b.Lock()
+	defer b.Unlock()
+	b.pending--
+	switch {
+	case time.Now().Before(b.restUntil):
+	case !succeeded:
+		b.maxPending = 1
+		b.rest = min(max(2*b.rest, wishPatience), redialTime)
+		b.restUntil = time.Now().Add(b.rest)
+	case b.maxPending > 0:
+		b.maxPending++
+		b.rest /= 2
+	}
+}
+
 // A bondKeeper gives a flow's bond the lanes that it needs.
 type bondKeeper struct {
 	*bond
@@ -78,6 +110,8 @@ type bondKeeper struct {
 	// ctx ends with the flow.
 	ctx    context.Context
 	cancel context.CancelFunc
+
+	redial laneBackoff
 
 	// The pacer's lock guards the fields below.
 	demand laneDemand
@@ -112,9 +146,14 @@ func (k *bondKeeper) release() { k.stream.sockets.bondLanes.release(k.bond) }
 
 // dialUpTo dials lanes until the bond has so many, if this is the end that can. It does not block.
 func (k *bondKeeper) dialUpTo(lanes int) {
-	for k.dial != nil && k.reserve(lanes) {
+	k.redial.Lock()
+	defer k.redial.Unlock()
+	for k.dial != nil && k.redial.allows() && k.reserve(lanes) {
+		k.redial.pending++
 		go func() {
-			if lane := k.dialLane(); lane != nil {
+			lane := k.dialLane()
+			k.redial.ended(lane != nil)
+			if lane != nil {
 				k.attach(lane, k.release)
 			} else {
 				k.release()

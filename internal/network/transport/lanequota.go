@@ -14,8 +14,8 @@ const (
 	moveRatio = 2
 	// refusalTime is how long a bond that could not be given a lane is refused without another look.
 	refusalTime = time.Second
-	// redialTime is the least time in which a node dials a whole quota of lanes again.
-	redialTime = 10 * time.Second
+	// redialTime is the least time in which a node dials a whole quota of lanes again. A router remembers a closed one for so long.
+	redialTime = 2 * time.Minute
 )
 
 // A laneQuota bounds the lanes of all of a node's bonds, and how often it dials one. When they run short, it moves them to where they
@@ -34,15 +34,26 @@ type laneAccount struct {
 	refusedAt time.Time
 }
 
-// SetMaxBondLanes sets how many lanes the node's streams over TCP may have together.
+// SetMaxBondLanes sets how many lanes the node's streams over TCP may have together, and closes any beyond that.
 func (s *Sockets) SetMaxBondLanes(lanes int) {
 	q := &s.bondLanes
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.capacity = lanes
-	q.dials = rate.NewLimiter(rate.Limit(float64(lanes)/redialTime.Seconds()), lanes)
+	perS := rate.Limit(float64(lanes) / redialTime.Seconds())
 	if q.holders == nil {
 		q.holders = make(map[*bond]struct{})
+		q.dials = rate.NewLimiter(perS, lanes)
+	}
+	q.dials.SetLimit(perS)
+	q.dials.SetBurst(lanes)
+	room := lanes
+	for b := range q.holders {
+		has := b.state().lanes
+		for range has - room {
+			b.giveUpLane()
+		}
+		room = max(0, room-has)
 	}
 }
 

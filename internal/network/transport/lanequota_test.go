@@ -1,6 +1,9 @@
 package transport
 
 import (
+	"context"
+	"io"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,7 +41,7 @@ func TestScarceLanesMoveToWhereTheyCarryMost(t *testing.T) {
 			u := quotaUser{newBond(&Stream{}, testWindowBytes, nil), laneBytesPerS}
 			t.Cleanup(u.abort)
 			users = append(users, u)
-			for range 300 {
+			for range 140 { // All is over before a lane, which carries no real frame here, could seem idle.
 				const step = 100 * time.Millisecond
 				for _, u := range users {
 					u.runFor(t, q, step)
@@ -50,8 +53,48 @@ func TestScarceLanesMoveToWhereTheyCarryMost(t *testing.T) {
 			}
 		}
 		slow, fast, late := users[0].state().lanes, users[1].state().lanes, users[2].state().lanes
-		if slow == 0 || 2*slow > late || 3*late < fast || slow+fast+late < capacity*3/4 {
+		// Lanes are due in the proportion 1:3:3, and are not moved for less than a factor of moveRatio.
+		most := moveRatio * (late + 2)
+		if slow == 0 || 3*slow > most || fast > most || slow+fast+late < capacity*3/4 {
 			t.Errorf("the slow bond has %d lanes, and the fast ones %d and %d", slow, fast, late)
+		}
+	})
+}
+
+func TestALoweredQuotaClosesLanes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sockets := new(Sockets)
+		sockets.SetMaxBondLanes(40)
+		u := quotaUser{newBond(&Stream{}, testWindowBytes, nil), 1000}
+		defer u.abort()
+		for range 20 {
+			u.runFor(t, &sockets.bondLanes, time.Second)
+		}
+		sockets.SetMaxBondLanes(6)
+		sockets.SetMaxBondLanes(5)
+		if synctest.Wait(); sockets.bondLanes.taken != 5 {
+			t.Errorf("%d lanes are open", sockets.bondLanes.taken)
+		}
+	})
+}
+
+func TestLanesThatAreRefusedAreSeldomDialledAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sockets := new(Sockets)
+		sockets.SetMaxBondLanes(300)
+		var dials atomic.Int32
+		k := &bondKeeper{bond: newBond(&Stream{}, testWindowBytes, nil), stream: &Stream{sockets: sockets}, ctx: t.Context()}
+		k.dial = func(context.Context, uint64) (*Stream, error) {
+			dials.Add(1)
+			time.Sleep(time.Second / 2)
+			return nil, io.EOF
+		}
+		for range 120 {
+			k.dialUpTo(16)
+			time.Sleep(time.Second)
+		}
+		if n := dials.Load(); n <= 16 || n > 24 {
+			t.Errorf("it dialled %d times in two minutes", n)
 		}
 	})
 }
