@@ -1,0 +1,63 @@
+# Where we were worst, on packets
+
+**Decision.** Changes for speed are judged on swarms from `kestrel-lab draw --hard`, on virtual links. Seeds 1001 to 1064 are for tuning, and others are kept unseen. `flat-machines` is only a guard. This stands.
+
+**Problem.** The gain of ed313c81 was fitted to `flat-machines`, where demand equals supply and every link is ordinary. [The drawn swarms](swarms-of-every-kind.md) had run only in the simulation, which has no transport, and their worst ratio there was 8.6.
+
+## The draw
+
+`--hard` adds each of these by its own chance: thin lines down to 8 and 0.5 Mbit/s, round trips to 400 ms, loss to 2% a link, buffers of 5 ms to 2 s, links with no UDP, NAT for up to 98%, a host at home, replies with hundreds of stops, and deaths at the peak.
+Slices keep their 2 to 50 MB, and the model loses layers or experts until the swarm fits. It is a flag, since a number must go on giving the same swarm.
+
+    kestrel-lab draw swarms --hard --max-gb 10 --seed 1001 --seeds 64
+    kestrel-lab run swarms/hard-1001.yaml --links virtual --no-profile --out out/1001
+
+A swarm takes about four minutes of one core. With 10 GB it has under 100 nodes, and its p99 is nearly always its worst turn. So these swarms find faults, and say nothing of [large crowds](the-target-to-its-end.md).
+
+Two mistakes: at `scale: 1` the draw wrote each model whole before shrinking it, and filled the disk. And the first draw bounded only what chats need, although on packets the donors' copies cost as much.
+
+## Where the time went
+
+At b8300b2a, **the 60 tuning swarms that ended had a sum of p99s of 6,389 s, against a perfect swarm's 1,159.** We stopped the other four (1024, 1052, 1056 and 1059) after 1,000 to 2,500 s, with turns still open. No reply was wrong.
+These are the five worst, in seconds, from one run each. The limit is the perfect swarm's time for the same chats.
+
+| | 1022 | 1023 | 1054 | 1060 | 1008 |
+|---|--:|--:|--:|--:|--:|
+| **p99 excess;** at the limit | **2,110;** 10 | **873;** 20 | **520;** 0.2 | **474;** 9 | **377;** 0.4 |
+| a first chat took: half; 90%; last | 29; 1,535; 2,176 | 27; 668; 888 | 24; 166; 563 | 127; 426; 497 | 9; 330; 383 |
+| the same at the limit | 31; 69; 71 | 20; 35; 46 | 17; 44; 44 | 32; 156; 162 | 7; 33; 34 |
+| the fastest 90%, on average: computing | 16 | 8 | 4 | 11 | 1 |
+| receiving at the downlink's rate | 14 | 5 | 17 | 50 | 12 |
+| waiting | 180 | 92 | 24 | 87 | 2 |
+| the last chat waited: for its sources to send | 1,452 | 234 | 496 | 222 | 334 |
+| for a slice's last chunks | 340 | 636 | 4 | 234 | 12 |
+| for the seed | 246 | 1 | 0 | 13 | 27 |
+| for another source, after one failed | 71 | 0 | 18 | 4 | 2 |
+| what its link of 100 to 500 Mbit/s carried | 0.4 to 3 | 1 to 3 | 5 to 11 | | 4 to 10 |
+
+**All five have chats with no UDP, on paths that lose packets.** So have three of the four that we stopped. Cubic takes each loss for congestion, and a chat had one connection to each source. The simulation could not have shown that, and nor could `flat-machines`.
+
+The next worst fell into four kinds.
+
+| kind | swarms; p99 against the limit |
+|---|---|
+| a cache that is smaller than a turn needs | 1014: 170 against 0.6. 1047: 50 against 0.2 |
+| thin uplinks | 1053: 64 against 4. 1048: 57 against 4 |
+| symmetric NAT, with few uplinks that can be dialled | 1027: 89 against 66. 1002: 55 against 26 |
+| a new model at a busy seed | 1019: 61 against 18 |
+
+## Beside 56a64e4b
+
+That version has no virtual links, and emulated ones refuse loss, buffers and `tcp_only`. We took the first 16 swarms from seed 1001 on that have none of those, and whose chatters all arrive within 130 s.
+They ran side by side on 32 quiet cores, three times for each version in turn. Four (1014, 1073, 1086 and 1101) did not end within the 240 s that we gave them, on either version. These are the others' p99 excesses.
+
+| | 56a64e4b | b8300b2a |
+|---|---|---|
+| 1037 | 14.3, 14.8, 14.5 | **17.0, 15.7, 16.5** |
+| 1182 | 5.8, 5.7, 5.7 | **7.0, 6.8, 7.4** |
+| 1119 | 34, 35, 39 | 30, 29, 34 |
+| 1145 | 25, 16, 26 | 6.7, 5.5, 5.6 |
+| 1195 | 24, 25, 25 | 11, 13, 10 |
+| the sum of the seven that are under 7 s | 27, 29, 26 | 25, 24, 22 |
+
+So two had become slower, by 1 to 2 s. We did not find the change behind that, since the swarms above were losing hundreds of seconds.
