@@ -56,6 +56,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [the-gap-in-flat-machines](the-gap-in-flat-machines.md): Where `flat-machines` loses its time.
 - [the-receivers-rules](the-receivers-rules.md): Which of the receiver's rules still pay.
 - [first-copies](first-copies.md): The order of a seed's first copies.
+- [first-copies-through-helpers](first-copies-through-helpers.md): A busy seed's slices go through idle uplinks.
 - [unneeded-dense-bytes](unneeded-dense-bytes.md): Dense bytes that a turn does not need.
 - [the-slowest-turns](the-slowest-turns.md): Why the slowest turns of a crowd were the slowest.
 - [feeding-idle-uplinks](feeding-idle-uplinks.md): A fast newcomer is fed until its uplink is nearly full.
@@ -76,6 +77,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [lan-members](lan-members.md): one sealed multicast finds members on the link, who are asked first.
 - [address-families](address-families.md): reach and punching for IPv4 and IPv6 apart.
 - [broken-lanes](broken-lanes.md): A lane that trickles, is held back or keeps being reset is given up for QUIC.
+- [bonded-tcp](bonded-tcp.md): Without UDP, a stream is spread over as many TCP connections as loss calls for.
+- [long-lossy-paths](long-lossy-paths.md): What QUIC still loses on a long path with loss, and why its windows stay as they are.
 - [fast-link-limits](fast-link-limits.md): What limits a fast link once it is on TCP.
 - [downlink-grants](downlink-grants.md): The downlink is granted with the asks.
 - [steady-queues](steady-queues.md): A link of known capacity is steered by that capacity.
@@ -186,6 +189,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [ordinary-drives](ordinary-drives.md): Drives that lack a call.
 - [model-facts-and-presets](model-facts-and-presets.md): Where a model's details and presets are kept.
 - [page-branches-and-joining](page-branches-and-joining.md): Branches on the chat page, and joining from it.
+- [what-a-fault-costs](what-a-fault-costs.md): A chat goes on soon after its seed's return; what liars, a tracker's absence and small caches still cost.
 - [outlasting-an-outage](outlasting-an-outage.md): A chat that a person watches outlasts an outage.
 - [preloading](preloading.md): Having a model before its release.
 - [sharing-after-a-chat](sharing-after-a-chat.md): Going on sharing after `kestrel run`.
@@ -246,10 +250,12 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [simulated-rate-error](simulated-rate-error.md): Simulated nodes are wrong about their uplinks.
 - [virtual-links](virtual-links.md): Virtual links.
 - [swarms-of-every-kind](swarms-of-every-kind.md): Swarms drawn from all that a scenario can say.
+- [hard-swarms](hard-swarms.md): Where we were worst on packets, what the fixes gained on unseen swarms, and what stands in the way.
 - [real-peers-at-the-target](real-peers-at-the-target.md): Real peers at the target's size.
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes.
 - [drafts-in-the-lab](drafts-in-the-lab.md): Drafts in the simulation.
 - [the-whole-target](the-whole-target.md): The whole target, simulated.
+- [the-target-to-its-end](the-target-to-its-end.md): The first simulations of the target that ended.
 - [the-second-group](the-second-group.md): The slow turns after the target's peak are behind symmetric NAT.
 - [what-the-fixes-cost](what-the-fixes-cost.md): What the fixes since ed313c81 cost a crowd.
 

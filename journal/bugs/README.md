@@ -34,6 +34,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [upgrade-makes-a-full-cache-fail-chats](upgrade-makes-a-full-cache-fail-chats.md): After an upgrade from 56a64e4b, a chat can fail beside a model that nobody asked to keep.
 - [page-has-dead-ends](page-has-dead-ends.md): The volunteer's page has dead ends, and some lines that are out of date.
 - [revoking-a-reused-name-leaves-the-lost-invite](revoking-a-reused-name-leaves-the-lost-invite.md): `invite --revoke bob` succeeds, and an earlier Bob's invite still works.
+- [old-tab-writes-into-a-branch-that-nobody-keeps](old-tab-writes-into-a-branch-that-nobody-keeps.md): In a well-filled browser, a tab from before the upgrade can fail to send, and lose a typed message.
 
 ## Inherent
 
@@ -1577,3 +1578,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [thin-uplink-hands-nothing-on](thin-uplink-hands-nothing-on.md): A leaver on a thin uplink handed no retired slice on, and then deleted them all.
 - [closing-answer-token-stays-in-the-content](closing-answer-token-stays-in-the-content.md): The token `</answer>` stays in the content if words follow it.
 - [manifests-debt-fails-a-capped-web-chat](manifests-debt-fails-a-capped-web-chat.md): Under a low cap, a manifest's debt failed a chat with a web model.
+- [export-overwrites-the-users-own-template](export-overwrites-the-users-own-template.md): `export` overwrote an imported file that had the user's own chat template.
+- [old-tab-deletes-a-saved-attachment](old-tab-deletes-a-saved-attachment.md): A sleeping tab from before the upgrade deleted a saved attachment.
+- [spare-set-up-in-an-outage-confirms-for-good](spare-set-up-in-an-outage-confirms-for-good.md): A spare that was set up in an outage confirmed catalogues for good.
+- [stolen-in-a-backup-trusts-a-removed-seed-at-the-servers-address](stolen-in-a-backup-trusts-a-removed-seed-at-the-servers-address.md): `rotate-key --stolen` in a backup trusted a removed seed that had the server's address.

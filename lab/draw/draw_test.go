@@ -2,6 +2,7 @@ package draw_test
 
 import (
 	"bytes"
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -84,5 +85,32 @@ func TestASizeThatNoSwarmFitsIsRefused(t *testing.T) {
 		if _, err := draw.Swarm(t.Context(), 1, draw.Options{MaxGB: gb}); err == nil {
 			t.Errorf("%v GB was accepted", gb)
 		}
+	}
+}
+
+func TestHardSwarmsKeepTheirSlicesAndHaveTheTroublesOfPackets(t *testing.T) {
+	unseen := map[string]func(scenario.Link) bool{
+		"a thin uplink":    func(l scenario.Link) bool { return l.UpMbit <= 3 },
+		"a far link":       func(l scenario.Link) bool { return l.DelayMs > 80 },
+		"a bloated buffer": func(l scenario.Link) bool { return l.BufferMs != nil && *l.BufferMs > 1000 },
+		"no UDP":           func(l scenario.Link) bool { return l.TCPOnly },
+		"a host at home":   func(l scenario.Link) bool { return l.SeedsUplink },
+	}
+	for number := range int64(10) {
+		s, err := draw.Swarm(t.Context(), 1001+number, draw.Options{MaxGB: maxGB, Hard: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, m := range s.Models {
+			if m.SliceMB < 2 {
+				t.Errorf("%s has slices of %v MB", s.Name, m.SliceMB)
+			}
+		}
+		for _, g := range s.Groups {
+			maps.DeleteFunc(unseen, func(_ string, has func(scenario.Link) bool) bool { return slices.ContainsFunc(g.Links, has) })
+		}
+	}
+	for name := range unseen {
+		t.Errorf("no swarm had %s", name)
 	}
 }
