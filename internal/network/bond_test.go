@@ -79,7 +79,7 @@ func TestWithoutUDPAWriterThatTCPHoldsBackGetsLanes(t *testing.T) {
 
 func TestAnOwnerWhoLowersTheLimitOnConnectionsGetsFewLanes(t *testing.T) {
 	lanes := func(maxConns int) int { return bondLanesFor(maxConns, 30, Config{MaxConns: maxConns}.sparesRouter()) }
-	if lanes(volunteerConns-1) != volunteerConns-31 || lanes(volunteerConns) <= volunteerConns || lanes(seedConns) > maxDescriptors/2 {
+	if lanes(volunteerConns-1) != volunteerConns-31 || 30+lanes(volunteerConns) != 248 || lanes(seedConns) > maxDescriptors/2 {
 		t.Errorf("%d, %d and %d lanes", lanes(volunteerConns-1), lanes(volunteerConns), lanes(seedConns))
 	}
 }

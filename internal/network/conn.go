@@ -133,9 +133,7 @@ func (h *Host) countConn(from netip.Addr, withTracker bool, change int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.conns.add(from, change)
-	if h.sparesRouter {
-		h.limitBondLanes()
-	}
+	h.limitBondLanes()
 	if withTracker {
 		h.trackerConns += change
 	}

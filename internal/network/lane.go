@@ -23,15 +23,17 @@ func (h *Host) laneDialer(p *transport.Stream, path Path) transport.LaneDialer {
 	}
 }
 
-// bondLanesFor returns how many lanes a node's streams without UDP may have together, given its limit on connections. On a lossy path
-// their rate is in proportion to that.
-// An owner who has lowered that limit means it, so the lanes then get only what the connections leave of it.
+// volunteerLanes is how many lanes a volunteer may have beyond its connections. It is as many as QUIC's connections could have.
+const volunteerLanes = 148
+
+// bondLanesFor returns how many lanes a node's streams without UDP may have together. On a lossy path their rate is in proportion
+// to that. They may take the places that its connections leave free, and no more if the owner has lowered the limit on those.
 func bondLanesFor(maxConns, conns int, sparesRouter bool) int {
-	const lanesPerConn = 3
+	free := max(0, maxConns-conns)
 	if sparesRouter {
-		return max(0, maxConns-conns)
+		return free
 	}
-	return min(lanesPerConn*maxConns, maxDescriptors/4)
+	return min(free+volunteerLanes*min(maxConns, volunteerConns)/volunteerConns, maxDescriptors/4)
 }
 
 // limitBondLanes applies bondLanesFor. The lock must be held.

@@ -111,6 +111,7 @@ func (f *flow) attachLane(number int, lane *Stream) {
 		return
 	}
 	pc.extraLanes += extra
+	f.quic.sockets.bondLanes.countQUICLane(+1)
 	repeatSooner(lane.tcp)
 	if mayBeAlone := number == 0 && k.choice.beatsQUIC(1, f.quic.raw.ConnectionStats().MinRTT); !mayBeAlone {
 		leaveRateToGovernor(lane.tcp)
@@ -125,6 +126,7 @@ func (f *flow) attachLane(number int, lane *Stream) {
 		pc.mu.Lock()
 		defer pc.mu.Unlock()
 		pc.extraLanes -= extra
+		f.quic.sockets.bondLanes.countQUICLane(-1)
 	})
 	k.conn.sendMarks()
 }

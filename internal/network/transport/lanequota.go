@@ -21,10 +21,12 @@ const (
 // A laneQuota bounds the lanes of all of a node's bonds, and how often it dials one. When they run short, it moves them to where they
 // carry most, until each bond has them in proportion to what one of its lanes carries. It is safe for concurrent use.
 type laneQuota struct {
-	mu              sync.Mutex
-	capacity, taken int
-	holders         map[*bond]struct{}
-	dials           *rate.Limiter
+	mu sync.Mutex
+	// capacity is what the lanes of QUIC connections leave of the limit.
+	limit, quicLanes int
+	capacity, taken  int
+	holders          map[*bond]struct{}
+	dials            *rate.Limiter
 }
 
 // A laneAccount is what a laneQuota knows of one bond. The quota's lock guards it.
@@ -34,12 +36,15 @@ type laneAccount struct {
 	refusedAt time.Time
 }
 
-// SetMaxBondLanes sets how many lanes the node's streams over TCP may have together, and closes any beyond that.
+// SetMaxBondLanes sets how many lanes the node's streams over TCP may have together, less those of its QUIC connections.
 func (s *Sockets) SetMaxBondLanes(lanes int) {
 	q := &s.bondLanes
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.capacity = lanes
+	if q.holders != nil && lanes == q.limit {
+		return
+	}
+	q.limit = lanes
 	perS := rate.Limit(float64(lanes) / redialTime.Seconds())
 	if q.holders == nil {
 		q.holders = make(map[*bond]struct{})
@@ -47,7 +52,21 @@ func (s *Sockets) SetMaxBondLanes(lanes int) {
 	}
 	q.dials.SetLimit(perS)
 	q.dials.SetBurst(lanes)
-	room := lanes
+	q.shed()
+}
+
+// countQUICLane counts a lane that a QUIC connection has gained, or lost if the change is negative.
+func (q *laneQuota) countQUICLane(change int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.quicLanes += change
+	q.shed()
+}
+
+// shed works out the capacity, and closes the lanes beyond it.
+func (q *laneQuota) shed() {
+	q.capacity = max(0, q.limit-q.quicLanes)
+	room := q.capacity
 	for b := range q.holders {
 		has := b.state().lanes
 		for range has - room {

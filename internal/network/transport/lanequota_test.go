@@ -71,7 +71,7 @@ func TestALoweredQuotaClosesLanes(t *testing.T) {
 			u.runFor(t, &sockets.bondLanes, time.Second)
 		}
 		sockets.SetMaxBondLanes(6)
-		sockets.SetMaxBondLanes(5)
+		sockets.bondLanes.countQUICLane(+1)
 		if synctest.Wait(); sockets.bondLanes.taken != 5 {
 			t.Errorf("%d lanes are open", sockets.bondLanes.taken)
 		}
