@@ -1,7 +1,7 @@
 # A busy seed's slices go through idle uplinks
 
 **Decision.** While a seed is busy, a chat asks a neighbour with far more idle uplink than its own to fetch each scarce slice, and takes the slice from there. That neighbour is the slice's *spreader*.
-And a source tells those who ask it when its load changes. Together they take about a tenth off the p99 excess of small launches behind a slow seed, and change nothing at size. This stands.
+And a source tells those who ask it when its load changes. Together they take about a tenth off the p99 excess of small launches behind a slow seed, and between nothing and half off the first chats of a large one. This stands.
 
 Swarms are from `kestrel-lab draw --hard --max-gb 10 --seed N`, and are run with no profile. Figures are seconds of excess.
 
@@ -22,7 +22,9 @@ It needs no new message. A slice that a wish lists as both needed and likely is 
   [A push](pushing-a-model.md) let lying donors hold chats up, and dealt slices blind. Here nothing is fetched that no chat awaits, and no ask waits for a spreader.
 - Slices are shared among the helpers in proportion to their idle uplinks, by rendezvous hashing. So eight uplinks of 25 Mbit/s also do, and different chats mostly choose alike.
 - A spreader that delivers nothing for 3 s loses its slices. In the first trial on packets, two donors and chatters of `hard-1042` that upload nothing had drawn most wishes, because they seemed idle.
-- A seed repeats a stranded chunk for a chat's helper as it does for the chat.
+- A seed repeats a stranded chunk for a chat's helper as it does for the chat. The helper also takes the chat's place ahead of repairs of last copies.
+- A private chat sends no wishes, so it names no spreader.
+- A report also goes out when the uplink proves twice or half what was said, which a thin one does within its first batch.
 
 ## What each part gains
 
@@ -48,7 +50,7 @@ What ships has the repeats, a load of 0.7 and a limit of 3 s. On 22 drawn swarms
 | `hard-1002`, where nearly all are behind NAT | 55.2; 36.9 | 62.5; 39.1 |
 | `flat-half` | 26.8; 12.8 | 23.6; 12.3 |
 
-A second run of the old code gave 55.7; 12.3 on `hard-1019`. A fifth of `launch-night`, simulated to 150 s, has 69.8; 6.7 before and 70.4; 7.1 after.
+A second run of the old code gave 55.7; 12.3 on `hard-1019`. A fifth of `launch-night`, simulated, went from a p99 of 69.8, 25.6 and 43.5 to 70.4, 20.9 and 16.6 on three seeds. [The page on convoys](convoys.md) has those runs.
 
 ## What failed
 
@@ -60,3 +62,9 @@ A second run of the old code gave 55.7; 12.3 on `hard-1019`. A fifth of `launch-
 | The chat leaves the seed alone for 0.15 or 0.5 s, so that the spreader's ask comes first | No better than with no pause. |
 | Only dialable spreaders; spreaders only for prompts; a helper's debt at a half or a quarter | Each is within chance. |
 | A seed's measured rate is forgotten when it reports that it is idle | It hardly ever applied. The fresh load is enough. |
+| An idle seed is asked whenever the holders' measured rates leave the downlink short, whatever uplinks they claim | 1.01, on seven drawn swarms with slow seeds |
+
+## What stands in the way
+
+Where the seed is slowest, nothing is left to gain. In `hard-1028` and `hard-1050` it is full throughout and sends each byte 1.1 times, and the worst turns are within 5 s of a perfect swarm's or below it.
+In `hard-1042`, the fast dialable uplink that works is full from the sixth second on. The one behind symmetric NAT idles for 20 s, because few chats can reach it, and other volunteers upload nothing.
