@@ -10,8 +10,8 @@ Figures are seconds of excess, with no profile. A *convoy* is several chats that
 In a fifth of `launch-night`, simulated with seed 1 to 150 s, the mean excess was 6.7. But the first three chats with 500 Mbit/s were 66 to 73 s late, where a perfect swarm has 4. [Spreaders](first-copies-through-helpers.md) had not changed that.
 The three moved as a convoy, and took over 3 s for a layer that their downlinks carry in 1.7. We printed every ask and batch of one layer, in a smaller swarm with five such chats.
 
-- **All asked the seed for the same slices first.** In 1.2 s it sent about 390 chunks to three of them, nearly all of three slices. The layer's last slice left it two seconds later.
-- **They heard late of what the helpers had.** One chat saw no holder of two slices for over a second after fast donors had got their chunks. A Have goes with other traffic twice a second, or by itself to twelve neighbours a second, and only to those who would be served first.
+- **All asked the seed for the same slices first.** In 1.2 s it sent about 390 chunks to three of them, which is nearly a whole layer's worth. Yet the chat that led had by then got nothing of two of the five slices.
+- **They heard late of what the helpers had.** A second after fast donors had begun to get the layer, that chat still saw no holder of three slices. A Have goes with other traffic twice a second, or by itself to twelve neighbours a second, and only to those who would be served first.
 
 ## Options
 
