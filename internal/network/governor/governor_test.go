@@ -309,7 +309,7 @@ func FuzzProbes(f *testing.F) {
 			g.Hear(now, p, DecodeProbe([ProbeBytes]byte(data)))
 			g.Reserve(now, p, 1<<20)
 			g.Tick(now)
-			if rate := g.RateTo(p); !(rate >= minAllowance && rate < 1e12) {
+			if rate := g.RateTo(p); !(rate >= minFloor && rate < 1e12) {
 				t.Fatalf("the rate is %v", rate)
 			}
 		}

@@ -15,9 +15,9 @@ const (
 	// minFloor is the lowest rate on any link, in bytes a second.
 	minFloor = 0.024 * mbit
 
-	// A link has become slower if it delivers less than refusedShare of what it is given, for refusedSpans in a row, behind a long queue.
-	refusedShare = 2.0 / 3
-	refusedSpans = 2
+	// A link has become slower if it delivers less than refusedShare of what it is given, for refusedTime, behind a long queue.
+	refusedShare = 0.8
+	refusedTime  = 3 * lineSpan
 
 	// overrunLoss is the share of lost packets that shows a thin link to be flooded, though its buffer is too small to show a queue.
 	overrunLoss = 0.2
@@ -25,7 +25,7 @@ const (
 
 // A line measures what one direction of the link itself can deliver. A controller's capacity is only what other traffic leaves of that.
 type line struct {
-	delivered byteHistory
+	offered, delivered byteHistory
 	// peak is the highest rate at which weights have crossed the link for a lineSpan, in bytes a second. It is zero until one has passed.
 	peak float64
 	// burstPeak is the same for a rateSpan. It is known sooner, but bunched acknowledgements inflate it.
@@ -33,11 +33,10 @@ type line struct {
 	// tried means that the link has been given weights, so that what it has delivered says something of it.
 	tried bool
 
-	// spanBegan is when the present lineSpan began, and offeredBytes is how much the link has been given since.
-	spanBegan    time.Duration
-	offeredBytes int
-	// refusals counts the latest spans in which the link refused much of what it was given.
-	refusals int
+	// spanBegan is when the present lineSpan began.
+	spanBegan time.Duration
+	// queuedSince is when a lineSpan last ended without a long queue.
+	queuedSince time.Duration
 }
 
 // try notes that the link is being given weights.
@@ -52,23 +51,23 @@ func (l *line) try(now time.Duration) {
 func (l *line) note(now time.Duration, offered, delivered int, longQueue bool) {
 	l.delivered.count(now, delivered)
 	l.burstPeak = max(l.burstPeak, l.delivered.rateUpTo(now))
-	l.offeredBytes += offered
+	l.offered.count(now, offered)
 	span := now - l.spanBegan
 	if span < lineSpan || !l.tried {
 		return
 	}
 	rate := max(l.delivered.rateOver(span, now), minFloor)
-	l.refusals++
-	if !longQueue || rate*span.Seconds() >= refusedShare*float64(l.offeredBytes) {
-		l.refusals = 0
-	}
 	l.peak = max(l.peak, rate)
-	if l.refusals >= refusedSpans {
-		l.peak = rate
-		l.burstPeak = rate
-	}
 	l.spanBegan = now
-	l.offeredBytes = 0
+	if !longQueue {
+		l.queuedSince = now
+	}
+	if now-l.queuedSince >= refusedTime {
+		if lately := l.delivered.rateOver(refusedTime, now); lately < refusedShare*l.offered.rateOver(refusedTime, now) {
+			l.peak = max(lately, minFloor)
+			l.burstPeak = l.peak
+		}
+	}
 }
 
 // lineRate returns the rate of the link itself, in bytes a second. Until the link has been full, it is taken to be fast.
@@ -78,6 +77,23 @@ func (c *controller) lineRate() float64 {
 	}
 	return max(c.line.peak, c.capacity, minFloor)
 }
+
+// knownCapacity is like measuredCapacity, but goes on reporting a thin link's capacity as that grows. Peers would otherwise take the
+// link for a typical one.
+// It reports none that is still the first guess, which a brief queue has hardly changed.
+func (c *controller) knownCapacity() float64 {
+	switch {
+	case c.isThin():
+		return c.capacity
+	case c.capacity <= c.firstRate && c.capacity > 2*c.line.burstPeak:
+		return 0
+	default:
+		return c.measuredCapacity()
+	}
+}
+
+// isThin reports whether the link has been full, and carries much less than its first rate.
+func (c *controller) isThin() bool { return c.fullAt > 0 && c.capacity < c.firstRate/2 }
 
 // fit returns a policy whose target and lowest rate suit the controller's link.
 func (c *controller) fit(p policy) policy {
@@ -102,17 +118,34 @@ func (c *controller) maxDrain(now time.Duration) float64 {
 func (c *controller) disbelieve(overhead float64) {
 	carried := max(c.line.burstPeak+overhead, minFloor)
 	queueStands := c.congested > longestPause && c.isDeep(c.queue)
-	if c.line.tried && queueStands && c.capacity > 2*carried {
+	fullOfOverhead := overhead > 0 && c.congested > lineSpan
+	if (c.line.tried || fullOfOverhead) && queueStands && c.capacity > 2*carried {
 		c.setCapacity(carried)
 	}
 }
 
-// overrun handles heavy loss on a link that has never carried half of its first rate. Its buffer may hold less than a packet.
+// overrun handles heavy loss on a link that has never carried half of its first rate. Its buffer may hold less than a packet,
+// or have been full whenever its peers were probed.
 func (c *controller) overrun(lossShare, overhead float64) {
 	carried := max(c.line.burstPeak, minFloor) + overhead
-	if c.line.tried && lossShare > overrunLoss && carried < c.firstRate/2 {
+	isSure := lossShare > overrunLoss
+	if c.isThin() && c.line.peak > 0 && c.capacity > c.line.peak+overhead {
+		carried = c.line.peak + overhead
+		isSure = true
+	}
+	if c.line.tried && isSure && carried < c.firstRate/2 {
 		c.setCapacity(min(c.capacity, carried) * (1 - lossShare/2))
 		c.rate = max(min(c.rate, c.capacity), c.minRate)
+		c.calm = 0
+	}
+}
+
+// disbelieveAtLoss is like disbelieve, for a downlink whose buffer is too small to show a long queue. Its sources report the
+// loss, and could feign it. So it never takes the capacity below what the link has delivered.
+func (c *controller) disbelieveAtLoss(lossShare float64) {
+	if c.line.tried && lossShare > overrunLoss && c.rate > 1.5*c.line.burstPeak {
+		c.setCapacity(c.line.burstPeak)
+		c.rate = max(c.capacity, c.minRate)
 		c.calm = 0
 	}
 }

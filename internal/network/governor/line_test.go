@@ -36,6 +36,29 @@ func TestAThinUplinkIsUsedButNotFlooded(t *testing.T) {
 	}
 }
 
+func TestAnUplinkThatHasBecomeThinIsNotFlooded(t *testing.T) {
+	w := newWorld(t)
+	home, _ := w.thinHome(20, 600*ms)
+	w.run(5 * s)
+	home.up.mbit = 0.5
+	w.run(30 * s)
+	w.run(20 * s)
+	if queueMs := home.up.waitMs(0.5); queueMs > 100 {
+		t.Errorf("the queue is %.0f ms", queueMs)
+	}
+}
+
+func TestASlowDownlinkIsMeasuredAtOnceThoughItsBufferShowsNoQueue(t *testing.T) {
+	w := newWorld(t)
+	home := w.node(Polite, 8, 8)
+	home.down.buffer = 3 * ms
+	download(w.peers(home, 4, 200, 200))
+	w.run(s)
+	if got := home.State().DownCapacityBytesPerS / mbit; got < 4 || got > 10 {
+		t.Errorf("it takes 8 Mbit/s for %.1f", got)
+	}
+}
+
 func TestAThinUplinkIsMeasuredThoughItsBufferHoldsNoPacket(t *testing.T) {
 	w := newWorld(t)
 	home, _ := w.thinHome(1, 5*ms)

@@ -1,6 +1,9 @@
 package governor
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A queue at the peers can pass for one in this node's link, and so lower its capacity. Only a full load raises that again. But
 // the scheduler asks for less, and is asked for less, because of that very capacity. So one that goes untested is forgotten.
@@ -23,10 +26,20 @@ func (c *controller) regain(now time.Duration) {
 	case c.capacity >= c.usual:
 		c.usual = min(c.capacity, max(c.usual, c.line.peak))
 	case c.rateOver(regainAfter, now) > lightShare*c.capacity:
-		c.usual += (c.capacity - c.usual) * TickEvery.Seconds() / usualMemory.Seconds()
+		c.usual *= math.Pow(c.capacity/c.usual, TickEvery.Seconds()/usualMemory.Seconds())
 	case isQuiet && c.capacity < lightShare*c.usual:
 		c.capacity = min(c.capacity*recovery, c.usual)
 		c.fullAt = c.capacity
+		c.regained = true
+	}
+}
+
+// noteRealLimit records heavy loss, or a long queue that stands. If that follows a return to the usual capacity, the link has
+// really become slower, and is not flooded again.
+func (c *controller) noteRealLimit() {
+	if c.regained {
+		c.regained = false
+		c.usual = 0
 	}
 }
 

@@ -96,7 +96,8 @@ func (s *server) note(now, took time.Duration, allowed, carried float64) {
 // a peer could take it for its own and slow down, and the server, which never does, would get the whole link.
 const besideServerTarget = 5 * time.Millisecond
 
-func (g *Governor) downTarget() time.Duration {
+// downPolicy returns the downlink's policy for the sources that are sending.
+func (g *Governor) downPolicy() policy {
 	var server, peer bool
 	for _, p := range g.peers {
 		if p.in.busy() {
@@ -104,8 +105,12 @@ func (g *Governor) downTarget() time.Duration {
 			peer = peer || p.server == nil
 		}
 	}
-	if server && peer {
-		return besideServerTarget
+	policy := downlinkPolicy(g.manner)
+	if server {
+		policy.deepestCut = 0 // Nothing limits what a web server has in flight.
 	}
-	return downlinkPolicy(g.manner).target
+	if server && peer {
+		policy.target = besideServerTarget
+	}
+	return policy
 }
