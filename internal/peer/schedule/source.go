@@ -197,6 +197,7 @@ func (d *downloader) measureRate(n *neighbour, bytes, takenS float64) {
 	n.owedSince = d.now
 	switch {
 	case n.kind == webSource:
+	case n.isOrigin() && n.uplink == 0: // What one chat gets of a seed may be all that its own downlink takes.
 	case n.measuredS > d.RateSpanS/4: // The peer may have advertised its uplink before measuring it.
 		n.uplink = max(n.uplink, n.measuredBytes/n.measuredS)
 	case n.uplink > 0 && !n.onLAN && n.rttS < burstRTTS: // A capped source begins with a burst, which it cannot keep up.

@@ -11,6 +11,8 @@ const (
 	thinChunkS = 0.5
 	// ampleShare is how much of the downlink the other sources must be able to fill, for thin ones to be left alone.
 	ampleShare = 0.9
+	// usualUpShare is what a slow line is taken to send, as a share of what it receives, until its uplink has been measured.
+	usualUpShare = 1.0 / 8
 )
 
 // thinSources decides whether volunteers with thin uplinks are needed.
@@ -23,7 +25,11 @@ type thinSources struct {
 
 // isThin reports whether a volunteer has measured its uplink, and found it thin.
 func (s *state) isThin(n *neighbour) bool {
-	return n.uplink > 0 && n.uplink*thinChunkS < s.chunkBytes && !n.isOrigin() && !n.onLAN
+	return s.isThinRate(n.uplink) && !n.isOrigin() && !n.onLAN
+}
+
+func (s *state) isThinRate(bytesPerS float64) bool {
+	return bytesPerS > 0 && bytesPerS*thinChunkS < s.chunkBytes
 }
 
 // spares reports whether a source is thin, and quicker ones have just been enough for the awaited slices.
@@ -36,7 +42,7 @@ func (t *thinSources) spares(d *downloader, n *neighbour) bool {
 		supply := 0.0
 		for _, other := range d.neighbours {
 			if other.supplies && !d.isThin(other) {
-				supply += other.supply
+				supply += d.potentialOf(other)
 			}
 		}
 		if supply >= ampleShare*d.link.capacity() {
@@ -44,6 +50,15 @@ func (t *thinSources) spares(d *downloader, n *neighbour) bool {
 		}
 	}
 	return d.now.since(t.ampleAt) < d.StalledS
+}
+
+// potentialOf returns how fast a source could deliver. An idle one is held back only by this node's downlink.
+func (d *downloader) potentialOf(n *neighbour) float64 {
+	isIdle := n.uplink > 0 && n.load <= d.SpareLoad && !n.keepsAsksWaiting()
+	if isIdle && d.now.since(n.deliveredAt) < d.StalledS {
+		return max(n.supply, d.promisedRate(n))
+	}
+	return n.supply
 }
 
 // sparesFor reports whether a source is spared, and a quicker one offers all the rest of a want that has not stalled.
