@@ -105,7 +105,7 @@ We counted the seed's and the tracker's packets by kind, and the governor's tick
 - **A start at 10 Mbit/s, in place of 30: not kept.** It cut the first ten seconds' lost packets from 13% of the link to 1.5%. But a dropped packet takes no time on the link, so the weights stayed at 67%, and a fast seed would start later.
 
 While ten chatters arrive a second, these take the link, in percent: the manifest and the catalogue 4.2, lists of peers 3.5, two QUIC handshakes 2.4, the seed's refusals and acknowledgements 2.4, probes and replies 1.1, and the dial-back 0.9.
-The runs differ most in their last seconds, when the seed may be asked for little: that costs 0 to 2 points. Peers that serve the manifest would gain 2. We did not build that, since a real model is tens of thousands of times its manifest.
+The runs differ most in their last seconds, when the seed may be asked for little: that costs 0 to 2 points. Peers that serve the manifest would gain 2. We did not build that then, since a real model is tens of thousands of times its manifest. They now serve [one that is long](manifests-in-a-crowd.md).
 
 ## What still grows with the crowd
 

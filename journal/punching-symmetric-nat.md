@@ -1,7 +1,8 @@
 # Punching between a cone NAT and a symmetric one
 
 **Decision.** Such a pair meets by a birthday punch, in rounds that stop at the first hit, for weights only and within a ration. 95% of tries work behind Linux's NAT, and no guess reaches a stranger.
-On kernel links it took 7% off p99 excess in small swarms. The scenarios' rules allow no such path, so that counts in no bar. This stands (e929f4e9).
+On kernel links it took 7% off p99 excess in small swarms. The scenarios' rules allow no such path, so that counts in no bar. This stands (e929f4e9), but the ration below [filled a small router's table](bugs/punches-fill-a-small-routers-table.md).
+It is now eight rounds in two minutes, each of 64 entries at both ends. The figures on this page are from before that.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Relays: circuits, or fetch, verify and keep
 
 **Decision.** When two peers cannot reach each other, a volunteer fetches the slice, verifies it and passes it on. Only trackers carry circuits, as the last resort.
-This stands, but [wishes](scheduler-design.md#the-design) now do the job of the relay package described here.
+This stands, but [wishes](scheduler-design.md#the-design) now do the job of the relay package described here, and a late chat may also use [a tracker's spare uplink](spare-circuits.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # With the seed behind symmetric NAT, three dozen chats waste a thin tracker's link, and fail
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test at the system's limits.
 
@@ -16,10 +16,9 @@
 
 **Cause.** `dialCandidates` in schedule/search.go, as in limits/crowd-behind-nat-chokes-a-slow-host, with a smaller crowd. Stuck chats open circuits to chatters that hold a chunk or two. Those share the link with the seed's circuits, so its chunks come too late (read). network/relay.go assumes 50 Mbit/s.
 
-**Suggested fix.** While the seed is reached through a tracker, open no other circuit through that tracker. Pace the relay by its measured uplink, seeds' circuits first.
+**Fix.** [Rationing circuits](crowd-behind-nat-chokes-a-slow-host.md) ended the failures, but left the crowd with no whole slice after 170 s in two runs of three.
+Now, while the seed talks, a circuit to a volunteer [needs a tracker with room](../spare-circuits.md). No chat failed in three runs, and the crowd had 5, 31 and 21 whole slices by then. The last two had later changes to the scheduler and the governor too.
 
-**Elsewhere.** A donor behind symmetric NAT that has the only copy (guess).
+**What remains.** Every byte crosses the tracker's 4 Mbit/s, so these chats need about ten minutes. The seed supplied 50 to 54 of the tracker's 82 MB. On virtual links small packets take an eighth of that link, and volunteers supply a part once they have whole slices.
 
-**Fixed in part.** With [circuits rationed](crowd-behind-nat-chokes-a-slow-host.md) no chat fails within 170 s, and the seed supplies 57 of the tracker's 82 MB, where it supplied 19 of 78. But in three runs the crowd had no whole slice by then twice, and one once.
-
-**Test.** The script of this name in `test/outside/open` is expected to fail.
+**Test.** `TestScripts/circuits`, `TestARelayTakesSpareCircuitsOnlyWhileItHasRoom`, and the script of this name in `test/outside`.

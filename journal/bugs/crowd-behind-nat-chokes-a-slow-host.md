@@ -11,6 +11,8 @@
 **Fix.** `circuitRation` decides. While a seed that may have the slice sends bytes or says "busy", a node opens one circuit at a time, only to a holder of the whole slice, with gaps that double from 5 to 80 s until one delivers.
 With no such seed it opens two at a time for each slice, and all after 30 s, since the best holders may be dead or lying. In the script no chat failed within 150 s, and the host held 75 descriptors, where it had held 800.
 
+That ration has since given way to [asking the tracker](../spare-circuits.md), which knows whether it shares the seed's link.
+
 **Why not "no circuit while the seed is busy".** A chat cannot tell whether the tracker shares the seed's link. Where it does not, circuits are all that a crowd behind symmetric NATs has besides the seed.
 
 **What failed.** Counting a seed as talking only while it had no penalty. A slow seed is penalised for being slow, which is just when the ration is needed.

@@ -1,6 +1,6 @@
 # A crowd shares a host's uplink for the manifest, until nearly all give up
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test at the system's limits.
 
@@ -16,8 +16,8 @@
 
 **Cause.** `tracker/catalog.go`, `sendManifest` begins every transfer at once, so they share the link and none ends early. `trackerclient/transfer.go`, `moving` discounts a transfer below 2 kB/s, so patience runs out for all together. What had come is lost. By arithmetic, the edge is about 60 arrivals for each Mbit/s. The project's crowds at slow hosts have tiny manifests.
 
-**Suggested fix.** Send a few manifests at a time, and tell the others "busy". Or let peers serve it, since it is signed.
+**Fix.** [The tracker sends a few at a time](../manifests-in-a-crowd.md), tells the others that they are in line, and names volunteers that have the manifest. In the script all 100 chats were answered within 140 s.
 
-**Elsewhere.** A large catalogue, and stand-ins (read).
+**Elsewhere.** A long catalogue, a stand-in's manifest, and nodes of ed313c81 have no line (read).
 
-**Test.** The script of this name in `test/outside/open` is expected to fail.
+**Test.** `TestACrowdGetsALongManifestInTurnsThatFitTheUplink`, `TestAPlaceInLineIsWaitedForButNoLongerThanATrickle`, `TestANodeInLineGetsTheManifestFromAVolunteerAndLeavesTheLine`, and the script of this name in `test/outside`.

@@ -22,4 +22,7 @@
 
 **Fixed in part.** With [circuits rationed](crowd-behind-nat-chokes-a-slow-host.md) 13 MB are relayed, where it was 74. No chat was answered within 160 s all the same, on three cores that were shared. With 19 shared cores all were answered after 105 s, and the script held. It has also held by chance before the change, so this stays open until it has been timed on a quiet machine.
 
+**Fixed on virtual links.** A tracker beside a seed now [declines circuits that only add speed](../spare-circuits.md), and those that were needed in the outage end with it.
+A twin of the script has a p99 excess of 53 s, where it had 98, and the outage and one copy take 41. On real packets 9 MB were relayed. But the 122 processes had four shared cores, which were never idle: one run answered nobody within 158 s, and a second 78 chats within 154 s.
+
 **Test.** The script of this name in `test/outside/open` is expected to fail.

@@ -1,6 +1,6 @@
 # One chat fills a small router's table, which cuts the household off and fails the next chat
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test at the system's limits.
 
@@ -16,8 +16,9 @@
 
 **Cause.** `routeFor` (network/dial.go) allows a birthday punch to any such neighbour, even while the downlink is full. `maxBirthdayRounds` (network/birthday.go) assumes a large table and 30 s.
 
-**Suggested fix.** Punch only when a wanted slice has no other source, and lower the ration.
+**Fix.** A machine makes eight rounds in two minutes, whichever end calls, and a round takes 64 entries at each end. That is half of such a table. The chance of a hit is the same as with 32 and 128. The script held in four runs of four.
 
-**Elsewhere.** Read: a donor's router fills by others' calls.
+**Cost.** One or two punches in two minutes, where there were about sixteen. Most of [the 7% that they gained](../punching-symmetric-nat.md#on-kernel-links) is probably gone; we did not measure it.
+Two machines in one home can still fill such a table together. The ration goes to the first peer that a chat dials, and not to the best.
 
-**Test.** The script of this name in `test/outside/open` is expected to fail.
+**Test.** `TestBirthdayPunchesStayWithinARoutersTable`, and the script of this name in `test/outside`.
