@@ -42,7 +42,8 @@ A pause already cost no more than its length. The other faults had three causes.
 | After the reset, and after each dial of 4 s, the seed was avoided for 5 s more. | The 5 s count from the start of the dial. |
 
 **What it costs a slow host.** A source that answers is pinged after 1, 2, 4, 8 and then every 10 s of silence. One that does not gets a small packet a second from each chat that waits for it, and sends its extra packet only when one arrives.
-A seed whose handshakes time out is dialled every 5 s, as one that refuses them always was, where it used to be every 8 or 9. When a seed restarts, its crowd now returns within a second, and its door has to spread that. We did not run that with more than a few chatters.
+A seed whose handshakes time out is dialled every 5 s, as one that refuses them always was, where it used to be every 8 or 9.
+We tried 120 chatters at a seed and a tracker that share 10 Mbit/s. With the seed killed for 12 s, p99 went from 35.8 to 32.7, in one run. With it cut off, it went from 46.3 to 46.8, over four seeds, since some of so many chatters fill that link at once anyway. No turn failed.
 
 At first background copies pinged early too. That changed how donors spread a model, and one of the simulation's tests missed its limit, with 126 s against 125. Nobody waits for those copies, so now only a chat's asks count.
 
@@ -75,7 +76,7 @@ A trace showed the cause. A stalling peer says that it is idle, so it gets the m
 | (a), (b) and early pings | 7.2 / 6.6 | 9.4 / 8.6 |
 | (a) and (b) only outside a crowd, on later code that had 9.4 / 8.4 and 10.7 / 9.9 | 10.8 / 9.6 | 11.4 / 10.0 |
 
-The last row but one looked like a cure. But in a crowd every source is new and late. With (a) and (b), `flat-half` went from 30.0 to 36.5 and `hard-1046` from 14.5 to 17.4, and no drawn swarm gained. [The patch](archive/doubted-sources.patch) is kept.
+The last row but one looked like a cure. But in a crowd every source is new and late. With (a) and (b), `flat-half` went from 30.0 to 36.5 and `hard-1046` from 14.5 to 17.4, once each. Seven drawn swarms together had 175, against 173 for the pings alone. That build also let guesses take all of a cache's room, which only two of them could feel. [The patch](archive/doubted-sources.patch) is kept.
 A better sign than lateness would be that no packet at all comes from a source. The governor knows that, and the scheduler does not.
 
 At a launch, a sixth of the volunteers stalling, boasting, corrupting or leeching added 0.8 to 2.6 s to a mean of 12.2. That is about the uplink that they withhold. Killing or pausing the busiest third of the chatters added nothing.
