@@ -57,6 +57,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [the-receivers-rules](the-receivers-rules.md): Which of the receiver's rules still pay.
 - [first-copies](first-copies.md): The order of a seed's first copies.
 - [first-copies-through-helpers](first-copies-through-helpers.md): A busy seed's slices go through idle uplinks.
+- [convoys](convoys.md): Chats that reach a new layer together.
 - [unneeded-dense-bytes](unneeded-dense-bytes.md): Dense bytes that a turn does not need.
 - [the-slowest-turns](the-slowest-turns.md): Why the slowest turns of a crowd were the slowest.
 - [feeding-idle-uplinks](feeding-idle-uplinks.md): A fast newcomer is fed until its uplink is nearly full.
@@ -73,6 +74,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [download-cap](download-cap.md): A cap on downloads is kept by when a node asks.
 - [sharing-from-home](sharing-from-home.md): One command and one link, behind a router with no hairpin NAT.
 - [relays](relays.md): Circuits, or volunteers that fetch and pass on.
+- [spare-circuits](spare-circuits.md): When a chat may use a tracker's relay.
+- [manifests-in-a-crowd](manifests-in-a-crowd.md): A long manifest, a crowd and a slow host.
 - [fast-links](fast-links.md): A TCP lane beside a fast QUIC connection.
 - [lan-members](lan-members.md): one sealed multicast finds members on the link, who are asked first.
 - [address-families](address-families.md): reach and punching for IPv4 and IPv6 apart.
