@@ -135,6 +135,6 @@ That is 0.68 and 0.75 of nginx. It was ahead in every round, by 1 to 11%, but it
 
 ## What to do next
 
-1. **TCP where UDP is blocked** has a lane's CPU and only 0.6 of its speed. We suspect the probes in its stream.
+1. **TCP where UDP is blocked** has a lane's CPU and only 0.6 of its speed. We suspected the probes in its stream, but [reading those apart from the weights](bonded-tcp.md#what-it-costs) gained nothing.
 2. **QUIC's own cost,** for punched paths. Most of it is inside the library.
 3. A sender on macOS or Windows takes no lane, since `tcpStateOf` reads only Linux's counters. A lane whose dial fails is not tried again, and keeps those after it out of use.

@@ -122,7 +122,7 @@ Each line is one run, and the machines' tunnels and processors vary. These are s
 
 ## What it does not do
 
-- Where UDP is blocked, loss still cripples a connection, unless the sender is Linux with BBR.
+- Where UDP is blocked, loss crippled a connection, unless the sender was Linux with BBR. Such a stream is now [spread over many](bonded-tcp.md).
 - With a 10 ms buffer a housemate's TCP upload got only 1 or 2 Mbit/s of 20. It now [gets 18, after 15 to 20 s](what-real-links-still-lost.md#a-housemates-upload-behind-a-shallow-buffer).
 - A policer, which drops packets without queueing them, is answered only at 10% loss.
 - A node's first transfer overshoots once, by about 100 ms for half a second.
