@@ -18,7 +18,8 @@ We had expected the line to be enough. But at that pace the last would have wait
 
 A tracker does not know its link's rate. A fixed number would choke a slow link or throttle a fast one with distant peers. So there is one place for each 32 kB/s that the manifests are moving together, which grows within a few round trips where the link has room.
 
-Slow readers could make any link seem slow. So eight subnets always get one place each, the next place goes to a subnet that holds fewest, and a reader that takes nothing for 15 s loses its own.
+Slow readers could make any link seem slow. So there are always eight places, and eight subnets always get one each. The next place goes to a subnet that holds fewest, and a reader that takes nothing for 15 s loses its own.
+At first only the subnets were sure of places. A tester found that one reader on 128 kbit/s then kept a fast neighbour behind the same carrier waiting for 31 s, at an idle tracker.
 
 We rejected answering "busy, ask again" without building it. A hundred askers who repeat that once a second take a tenth of 1 Mbit/s, and are served in no order.
 
@@ -30,6 +31,7 @@ A volunteer gives one copy at a time, within its upload cap and under its govern
 ## What is left
 
 - Nodes of ed313c81 would give up in a line, so they skip it, and a crowd of them still fails as before.
+- Eight readers at once that each take under 32 kB/s still make an idle tracker keep the next in line, where only a volunteer can help it. A short trial for each asker, which ends unless it is fast, would tell a slow link from slow readers. It is not built.
 - Eight places on a link below 128 kbit/s each get less than 2 kB/s.
 - A long catalogue, and a manifest from a stand-in, still go to all at once.
 - The host sent 17 MB in that last run, of which one manifest is 0.5. We did not divide the rest.

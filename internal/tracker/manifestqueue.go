@@ -13,8 +13,8 @@ import (
 // A crowd that shares a slow uplink for a long manifest gets it all at the same late moment, or gives up before that. So a
 // tracker sends only as many at once as its uplink keeps moving, and the other askers wait in line.
 const (
-	// surePlaces is how many subnets are sent a manifest at once, however slow the uplink seems. It is more than an attacker,
-	// whose slow reading would make it seem so, is assumed to have.
+	// surePlaces is how many peers, and also how many subnets, are sent a manifest at once, however slow the uplink seems. Slow
+	// readers make it seem so. It is more subnets than an attacker is assumed to have.
 	surePlaces = 8
 	// placeBytesPerS is how much the manifests must together be moving for each place, beyond the sure ones.
 	placeBytesPerS = 16 * wire.MinBytesPerS
@@ -98,7 +98,7 @@ func (q *manifestQueue) grant(now time.Time) {
 		held[p.subnet]++
 	}
 	for len(q.waiting) > 0 {
-		uplinkHasRoom := float64(len(q.sending)) < q.rate(now)/placeBytesPerS
+		uplinkHasRoom := float64(len(q.sending)) < max(surePlaces, q.rate(now)/placeBytesPerS)
 		if !uplinkHasRoom && len(held) >= surePlaces {
 			return
 		}

@@ -91,3 +91,17 @@ func TestACrowdGetsALongManifestInTurnsThatFitTheUplink(t *testing.T) {
 		})
 	}
 }
+
+func TestAFewSlowReadersDoNotHoldUpTheirOwnSubnetsManifests(t *testing.T) {
+	meta, _, _ := longManifest(t)
+	synctest.Test(t, func(t *testing.T) {
+		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
+		tr.Step()
+		for i := range 7 {
+			askForManifest(t, tr, 2+(1+i)*sameNetwork, true)
+		}
+		if _, ended := askForManifest(t, tr, 2, false).manifestNews(); !ended {
+			t.Error("a peer waits at an idle tracker for others in its subnet")
+		}
+	})
+}

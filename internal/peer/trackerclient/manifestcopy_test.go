@@ -19,7 +19,7 @@ func TestANodeInLineGetsTheManifestFromAVolunteerAndLeavesTheLine(t *testing.T) 
 		t.Fatal(err)
 	}
 	var askers []*trackertest.Node
-	for range 4 {
+	for range 10 {
 		askers = append(askers, swarm.Add(wire.Chatter, 1).Start())
 	}
 	swarm.Await("the holder has looked the first slice up, and knows that it can be dialled", func() bool {
@@ -27,7 +27,7 @@ func TestANodeInLineGetsTheManifestFromAVolunteerAndLeavesTheLine(t *testing.T) 
 		return err == nil && holder.Host.Self().Reach == wire.ReachDialable
 	})
 
-	// One or two askers get places, in which next to nothing comes. The others are in line.
+	// Eight askers get places, in which next to nothing comes. The others are in line.
 	swarm.Trackers[0].Upload.SetLimit(1)
 	var asking sync.WaitGroup
 	defer asking.Wait()
