@@ -131,10 +131,11 @@ func (c *controller) overrun(lossShare, overhead float64) {
 	isSure := lossShare > overrunLoss
 	if c.isThin() && c.line.peak > 0 && c.capacity > c.line.peak+overhead {
 		carried = c.line.peak + overhead
-		isSure = true
+		isSure = lossShare > randomLoss
 	}
 	if c.line.tried && isSure && carried < c.firstRate/2 {
-		c.setCapacity(min(c.capacity, carried) * (1 - lossShare/2))
+		// Peers can feign loss, so however often it recurs it leaves half of what the link has carried.
+		c.setCapacity(min(c.capacity, carried*(1-lossShare/2)))
 		c.rate = max(min(c.rate, c.capacity), c.minRate)
 		c.calm = 0
 	}

@@ -76,3 +76,29 @@ func (m *lossMeter) overflowed(now time.Duration, peers []*Peer, counts func(*Pe
 	m.heavyUntil = now + lossMemory
 	return true
 }
+
+// recentPackets is about how many of a connection's last packets a recentLoss remembers.
+const recentPackets = 16
+
+// A recentLoss is the loss among the last packets of one connection, however few it sends in a lossSpan.
+type recentLoss struct {
+	sent, lost float64
+}
+
+func (r *recentLoss) add(p Packets) {
+	keep := math.Exp(-float64(p.Sent) / recentPackets)
+	r.sent = r.sent*keep + float64(p.Sent)
+	r.lost = r.lost*keep + float64(p.Lost)
+}
+
+// commonLoss returns the share of packets that every connection in use is losing, up to a limit. A buffer that overflows
+// spares none of them, but liars can feign only their own loss.
+func commonLoss(now time.Duration, peers []*Peer, limit float64) float64 {
+	for _, p := range peers {
+		inUse := now-p.turn.dueAt < lossMemory
+		if r := p.recentLoss; inUse && r.sent > recentPackets/2 {
+			limit = min(limit, r.lost/r.sent)
+		}
+	}
+	return limit
+}
