@@ -110,8 +110,6 @@ func (f *chunkFrame) settle() error { return f.storing.wait() }
 // noteHeldUp tells the scheduler how much the link has carried, and which neighbours are sending bytes that cannot be
 // read yet. A link that is flooded loses so many packets that hardly any arrive in order. It runs under the lock.
 func (x *Exchange) noteHeldUp() {
-	// minUnreadBytes is more than a few control messages behind one lost packet.
-	const minUnreadBytes = 4 << 10
 	if x.cfg.Store == nil || time.Since(x.heldUpNotedAt) < progressEvery {
 		return
 	}
@@ -120,9 +118,21 @@ func (x *Exchange) noteHeldUp() {
 	x.sched.Carried(received)
 	for _, l := range x.links {
 		unread := l.conn.Unread()
-		if unread > minUnreadBytes && unread != l.unread {
+		if weightsKeepComing(l.unread, unread) {
 			x.sched.HeldUp(l.id, unread)
 		}
 		l.unread = unread
 	}
+}
+
+// weightsKeepComing reports whether a neighbour is still sending weights, by how many of its bytes could not be read at two looks.
+// Answers to pings pile up behind a gap too. If they counted, a connection whose gap is never filled would never be given up.
+func weightsKeepComing(unreadBefore, unreadNow int64) bool {
+	const (
+		// minUnreadBytes is more than a few control messages behind one lost packet.
+		minUnreadBytes = 4 << 10
+		// minChangeBytes is less than one packet of weights, and more than the answers to pings between two looks.
+		minChangeBytes = 512
+	)
+	return unreadNow > minUnreadBytes && max(unreadNow-unreadBefore, unreadBefore-unreadNow) >= minChangeBytes
 }
