@@ -89,7 +89,7 @@ Requests can also overtake a batch on a bond, [as over QUIC](interjections.md). 
 ## What still stands in the way
 
 1. **Cubic.** The rate is in proportion to the lanes. In hard-1024, at 2 to 4% and up to 380 ms, a lane carries 0.2 to 0.5 Mbit/s, so a downlink of 300 would need about a thousand.
-2. **No punch crosses TCP,** although a perfect swarm assumes one between cone NATs. In hard-1052 the 14 slowest chatters are behind NAT, and share eight dialable uplinks of 345 Mbit/s in all, which were 90% full. Their 4.7 GB need about 110 s of those.
+2. **No punch crosses TCP,** although a perfect swarm assumes one between cone NATs. In hard-1052 the 14 slowest chatters are behind NAT, and share eight dialable uplinks of 335 Mbit/s in all, which were 85% full. Their 4.7 GB need about 110 s of those.
 3. **A stop waits for its unluckiest lane.** Last chunks are over half of the excess in hard-1024 and hard-1059. A frame could be sent again on another lane after two round trips; that was not tried.
 4. **A node without UDP loses a second at its start,** and whoever dials it loses another, in trying QUIC first. Nobody tells the dialler.
 5. A circuit's legs have no lanes, and got 0.1 to 2 Mbit/s each in hard-1052.
