@@ -94,6 +94,10 @@ type bond struct {
 	arrived map[uint32]*bondFrame
 	// heldBytes is the length of those frames.
 	heldBytes int
+	// movedAt is when the stream last moved on, a gap in it opened, or a lane delivered a frame.
+	movedAt time.Time
+	// gapTimer runs checkGap. It is nil unless a frame has lately come ahead of its turn.
+	gapTimer *time.Timer
 }
 
 // bondTotals count what a bond has done so far.
@@ -326,8 +330,10 @@ func (b *bond) fail(err error) {
 	for len(b.lanes) > 0 {
 		b.drop(b.lanes[0])
 	}
-	if b.sweep != nil {
-		b.sweep.Stop()
+	for _, timer := range []*time.Timer{b.sweep, b.gapTimer} {
+		if timer != nil {
+			timer.Stop()
+		}
 	}
 	b.readable.Broadcast()
 	b.writable.Broadcast()

@@ -148,6 +148,32 @@ func TestABrokenLaneBreaksItsBond(t *testing.T) {
 	})
 }
 
+func TestALaneThatStallsBreaksItsBondThoughShortMessagesArrive(t *testing.T) {
+	for name, othersDeliver := range map[string]bool{"alone": false, "not while other lanes deliver": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const stall = 3 * maxGapTime
+				a, b, _ := bondedPair(t, stall, time.Millisecond)
+				a.Write(randomBytes(minBondFrameBytes))
+				go func() {
+					for range stall / time.Second {
+						time.Sleep(time.Second)
+						a.Write([]byte("pong"))
+						if othersDeliver {
+							a.Write(randomBytes(minBondFrameBytes))
+						}
+					}
+				}()
+				_, err := b.Read(make([]byte, 1))
+				if (othersDeliver && err != nil) || (!othersDeliver && !errors.Is(err, errLaneStalled)) {
+					t.Errorf("the read gave %v", err)
+				}
+				time.Sleep(stall)
+			})
+		})
+	}
+}
+
 func bondFrameOf(number byte, data string) []byte {
 	return append([]byte{0, byte(len(data)), 0, 0, 0, number}, data...)
 }

@@ -7,9 +7,15 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
+
+// maxGapTime is how long a frame may be missing while no lane delivers. A firewall has then probably forgotten its connection.
+const maxGapTime = 6 * time.Second
+
+var errLaneStalled = errors.New("one of the connection's lanes has stopped delivering")
 
 func (b *bond) Read(data []byte) (int, error) {
 	b.mu.Lock()
@@ -36,6 +42,7 @@ func (b *bond) Read(data []byte) (int, error) {
 		frame.release()
 		delete(b.arrived, b.nextIn)
 		b.nextIn++
+		b.movedAt = time.Now()
 		b.readable.Broadcast()
 	}
 	return n, nil
@@ -88,7 +95,29 @@ func (b *bond) receiveFrame(c *carrier) error {
 	if number == b.nextIn {
 		b.readable.Broadcast()
 	}
+	if c != b.first {
+		b.movedAt = time.Now()
+	}
 	return nil
+}
+
+// checkGap breaks the bond if a frame stays missing while later ones are here. As long as lanes deliver, the path may only be slow.
+// Short messages on the first connection show nothing, since they go on for ever.
+func (b *bond) checkGap() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	next, hasBegun := b.arrived[b.nextIn]
+	hasLater := len(b.arrived) > 1 || (len(b.arrived) == 1 && !hasBegun)
+	switch left := maxGapTime - time.Since(b.movedAt); {
+	case b.err != nil || !hasLater:
+		b.gapTimer = nil
+	case next != nil:
+		b.gapTimer.Reset(maxGapTime)
+	case left > 0:
+		b.gapTimer.Reset(left)
+	default:
+		b.fail(errLaneStalled)
+	}
 }
 
 // awaitRoom waits until a frame may be kept. The next one always may, and is never behind a later one on its carrier.
@@ -101,6 +130,13 @@ func (b *bond) awaitRoom(number uint32, length int) error {
 			return fmt.Errorf("%w: it sent a part of a stream twice", wire.ErrMalformed)
 		}
 		if fits := b.heldBytes+length <= b.windowBytes && len(b.arrived) < maxEarlyFrames; fits || ahead == 0 {
+			if ahead > 0 && b.gapTimer == nil {
+				b.movedAt = time.Now()
+				b.gapTimer = time.AfterFunc(maxGapTime, b.checkGap)
+			}
+			if len(b.arrived) == 0 {
+				b.movedAt = time.Now()
+			}
 			b.arrived[number] = nil
 			b.heldBytes += length
 			return nil
