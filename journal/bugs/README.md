@@ -18,15 +18,12 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [some-repairs-outlast-their-bound](some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle or slow donor, or a tracker that lies.
 - [tiny-donor-gets-no-trial](tiny-donor-gets-no-trial.md): In a full swarm, a donor with room for one slice gets no trial while a missing slice has no source.
 - [untrusted-surplus-blocks-repair](untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
-- [chats-through-a-thin-relay-starve-each-other](chats-through-a-thin-relay-starve-each-other.md): With the seed behind symmetric NAT, three dozen chats waste a thin tracker's link, and fail.
 - [choosy-donor-stalls-a-release-under-an-old-tracker](choosy-donor-stalls-a-release-under-an-old-tracker.md): Under a tracker of 56a64e4b, one donor with `--only` keeps another model's new version short of copies for ten minutes.
-- [crowd-shares-a-manifest-until-all-give-up](crowd-shares-a-manifest-until-all-give-up.md): A crowd shares a host's uplink for the manifest, until nearly all give up.
 - [crowd-stays-jammed-after-its-seed-restarts](crowd-stays-jammed-after-its-seed-restarts.md): After its seed is away for 20 s, a crowd stays jammed for minutes.
 - [many-small-slices-are-repaired-far-too-slowly](many-small-slices-are-repaired-far-too-slowly.md): A model of many small slices is repaired at a few hundred slices a second, however fast the links.
 - [new-donor-idles-among-many-models](new-donor-idles-among-many-models.md): Among 4,096 models, a new donor spends 90 s of CPU on manifests, and repairs next to nothing meanwhile.
 - [old-versions-swamp-the-seed-at-each-replacement](old-versions-swamp-the-seed-at-each-replacement.md): Old versions cost a seed gigabytes, and hold up chats at each replacement.
 - [private-chat-misses-a-donor-in-its-own-home](private-chat-misses-a-donor-in-its-own-home.md): With no tracker or seed, a private chat cannot reach a donor in its own home.
-- [punches-fill-a-small-routers-table](punches-fill-a-small-routers-table.md): One chat fills a small router's table, which cuts the household off and fails the next chat.
 - [retired-manifests-fill-a-donors-disk](retired-manifests-fill-a-donors-disk.md): In a swarm of many models, copies of the catalogue fill a donor's whole disk, whatever its limits.
 - [second-seed-lets-a-fileless-replacement-out](second-seed-lets-a-fileless-replacement-out.md): With a second seed, or after a restore, a replacement that nobody has ends all chats with the model.
 - [shared-slices-end-an-old-conversation](shared-slices-end-an-old-conversation.md): With no `discard`, a replaced version that shares slices with an older one can no longer be fetched.
@@ -49,6 +46,9 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 
 ## Fixed
 
+- [chats-through-a-thin-relay-starve-each-other](chats-through-a-thin-relay-starve-each-other.md): With the seed behind symmetric NAT, three dozen chats waste a thin tracker's link, and fail.
+- [crowd-shares-a-manifest-until-all-give-up](crowd-shares-a-manifest-until-all-give-up.md): A crowd shares a host's uplink for the manifest, until nearly all give up.
+- [punches-fill-a-small-routers-table](punches-fill-a-small-routers-table.md): One chat fills a small router's table, which cuts the household off and fails the next chat.
 - [moved-snapshot-loses-its-own-withdrawal](moved-snapshot-loses-its-own-withdrawal.md): `catch-up` dropped a withdrawal and a ban that were signed in a very old snapshot, if that was then copied.
 - [tab-from-before-the-upgrade-exports-no-attachments](tab-from-before-the-upgrade-exports-no-attachments.md): A tab from before the upgrade exported a file that lacked attachments.
 - [revoked-publishers-withdrawal-outlasts-a-join](revoked-publishers-withdrawal-outlasts-a-join.md): What a revoked publisher had withdrawn on a rolled-back server stayed withdrawn after `catch-up`.
