@@ -86,6 +86,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [downlink-grants](downlink-grants.md): The downlink is granted with the asks.
 - [steady-queues](steady-queues.md): A link of known capacity is steered by that capacity.
 - [thin-uplinks](thin-uplinks.md): A thin uplink spends little on overhead.
+- [no-floor-above-the-link](no-floor-above-the-link.md): The governor's floor, target and probes follow the link, and thin sources are spared.
+- [a-longer-route](a-longer-route.md): A slightly longer route is not a queue.
 - [punching-symmetric-nat](punching-symmetric-nat.md): Punching between a cone NAT and a symmetric one.
 - [interjections](interjections.md): A request does not wait for the node's own upload.
 

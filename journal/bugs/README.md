@@ -27,7 +27,6 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [retired-manifests-fill-a-donors-disk](retired-manifests-fill-a-donors-disk.md): In a swarm of many models, copies of the catalogue fill a donor's whole disk, whatever its limits.
 - [second-seed-lets-a-fileless-replacement-out](second-seed-lets-a-fileless-replacement-out.md): With a second seed, or after a restore, a replacement that nobody has ends all chats with the model.
 - [shared-slices-end-an-old-conversation](shared-slices-end-an-old-conversation.md): With no `discard`, a replaced version that shares slices with an older one can no longer be fetched.
-- [thin-uplinks-starve-their-own-chats](thin-uplinks-starve-their-own-chats.md): On a thin uplink, a chatter's uploads starve its own chat, beside an idle seed.
 - [upgrade-makes-a-full-cache-fail-chats](upgrade-makes-a-full-cache-fail-chats.md): After an upgrade from 56a64e4b, a chat can fail beside a model that nobody asked to keep.
 - [page-has-dead-ends](page-has-dead-ends.md): The volunteer's page has dead ends, and some lines that are out of date.
 - [revoking-a-reused-name-leaves-the-lost-invite](revoking-a-reused-name-leaves-the-lost-invite.md): `invite --revoke bob` succeeds, and an earlier Bob's invite still works.
@@ -46,6 +45,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 
 ## Fixed
 
+- [thin-uplinks-starve-their-own-chats](thin-uplinks-starve-their-own-chats.md): On a thin uplink, a chatter's uploads starved its own chat, beside an idle seed.
 - [chats-through-a-thin-relay-starve-each-other](chats-through-a-thin-relay-starve-each-other.md): With the seed behind symmetric NAT, three dozen chats waste a thin tracker's link, and fail.
 - [crowd-shares-a-manifest-until-all-give-up](crowd-shares-a-manifest-until-all-give-up.md): A crowd shares a host's uplink for the manifest, until nearly all give up.
 - [punches-fill-a-small-routers-table](punches-fill-a-small-routers-table.md): One chat fills a small router's table, which cuts the household off and fails the next chat.
@@ -1582,3 +1582,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [old-tab-deletes-a-saved-attachment](old-tab-deletes-a-saved-attachment.md): A sleeping tab from before the upgrade deleted a saved attachment.
 - [spare-set-up-in-an-outage-confirms-for-good](spare-set-up-in-an-outage-confirms-for-good.md): A spare that was set up in an outage confirmed catalogues for good.
 - [stolen-in-a-backup-trusts-a-removed-seed-at-the-servers-address](stolen-in-a-backup-trusts-a-removed-seed-at-the-servers-address.md): `rotate-key --stolen` in a backup trusted a removed seed that had the server's address.
+- [answers-to-pings-keep-a-stuck-connection](answers-to-pings-keep-a-stuck-connection.md): Answers to pings kept a stuck connection alive.
+- [longer-route-starves-an-uplink](longer-route-starves-an-uplink.md): A route that grew by 20 ms held an uplink down for minutes.
+- [one-stalled-lane-stops-a-chat](one-stalled-lane-stops-a-chat.md): One lane that stalls makes a chat fail beside a healthy seed.
+- [refused-lanes-fill-a-small-routers-table](refused-lanes-fill-a-small-routers-table.md): Lanes that a holder refuses are dialled again without end, which fills a small router's table.
