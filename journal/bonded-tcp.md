@@ -42,6 +42,11 @@ These are from Linux's own Cubic on kernel links (`go run ./lab/household no-udp
 | a housemate's upload gets, of 20 Mbit/s | 18.5 | **16.7** | 16 |
 | the same with a buffer of 10 ms | 6.4 | 10.5 | |
 
+The three trials with a small buffer vary much. In three more runs with today's quota, the call lost 0.2, 1.0 and **2.0%, which just missed its bar,** where one connection lost nothing in two. The download got 73, 84 and 90 Mbit/s against 93.
+The housemate got 2.9, 4.3 and 7.3 Mbit/s against 5.2 and 5.3. Many Cubics keep such a buffer fuller than a few, and lose too little for the governor to notice that it is small.
+
+A pull without UDP also works between this version and ed313c81, in both directions, over one connection.
+
 ## The design
 
 | choice | instead of | why |
@@ -78,6 +83,7 @@ Requests can also overtake a batch on a bond, [as over QUIC](interjections.md). 
 - **We left each bond the lanes that it had got,** and only kept it from taking more than were left. In hard-1024 a chatter then had about 12 lanes to each of 25 peers, while a seed that owed it 8 MB gave twice as much for each lane as most of them.
 - **We thought that a connection of their own would make the probes true.** After a loss TCP still holds them up for a round trip. In hard-1052 that made a downlink of 300 Mbit/s pass for one of 11, and the scheduler then thought the chat hardly late.
 - **We took 300 lanes to be a small thing for a router.** Closed ones count too, and [refused lanes filled a small table](bugs/refused-lanes-fill-a-small-routers-table.md). It was also more sockets than a volunteer had ever been said to hold.
+- **We left a lane that stalls to the scheduler,** which hangs up on a silent peer. [It did not seem silent.](bugs/one-stalled-lane-stops-a-chat.md)
 
 ## What it costs
 
