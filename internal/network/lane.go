@@ -36,9 +36,9 @@ func bondLanesFor(maxConns, conns int, sparesRouter bool) int {
 	return min(free+volunteerLanes*min(maxConns, volunteerConns)/volunteerConns, maxDescriptors/4)
 }
 
-// limitBondLanes applies bondLanesFor. The lock must be held.
-func (h *Host) limitBondLanes() {
-	h.sockets.SetMaxBondLanes(bondLanesFor(h.conns.capacity, h.conns.taken, h.sparesRouter))
+// bondLanes returns how many lanes bonds may have beside the connections that there are now.
+func (p *subnetQuota) bondLanes(sparesRouter bool) int {
+	return bondLanesFor(p.capacity, p.taken, sparesRouter)
 }
 
 // sparesRouter reports whether the owner has lowered the limit on connections, as for a router that fails with many.

@@ -42,7 +42,7 @@ func (t *thinSources) spares(d *downloader, n *neighbour) bool {
 		supply := 0.0
 		for _, other := range d.neighbours {
 			if other.supplies && !d.isThin(other) {
-				supply += d.potentialOf(other)
+				supply += other.potential(d)
 			}
 		}
 		if supply >= ampleShare*d.link.capacity() {
@@ -52,8 +52,8 @@ func (t *thinSources) spares(d *downloader, n *neighbour) bool {
 	return d.now.since(t.ampleAt) < d.StalledS
 }
 
-// potentialOf returns how fast a source could deliver. An idle one is held back only by this node's downlink.
-func (d *downloader) potentialOf(n *neighbour) float64 {
+// potential returns how fast a source could deliver. An idle one is held back only by this node's downlink.
+func (n *neighbour) potential(d *downloader) float64 {
 	isIdle := n.uplink > 0 && n.load <= d.SpareLoad && !n.keepsAsksWaiting()
 	if isIdle && d.now.since(n.deliveredAt) < d.StalledS {
 		return max(n.supply, d.promisedRate(n))
