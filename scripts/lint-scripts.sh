@@ -13,7 +13,8 @@ if [ ! -x "$tools/bin/tsc" ]; then
 fi
 PATH=$PWD/$tools/bin:$PATH
 
-added=$(git diff --name-only --diff-filter=A 9144a3cb)
+# Without -l0, git stops looking for renamed files once very many have been added.
+added=$(git diff -l0 --name-only --diff-filter=A 9144a3cb)
 
 # written_in lists the added files that have a suffix, or whose first line names an interpreter.
 written_in() {
