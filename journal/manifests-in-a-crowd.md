@@ -11,6 +11,7 @@ A manifest of 15,000 slices has 480 kB. Sent to a hundred chatters at once over 
 | all at once | 91 | none within 150 s |
 | a line | 0 | 21 within 150 s |
 | **a line, and copies from volunteers** | 0 | **all 100, within 140 s** |
+| the same, after the change for slow neighbours below | 0 | 97 within 150 s |
 
 We had expected the line to be enough. But at that pace the last would have waited for twelve minutes, and a chat waits about ten for such a manifest. That bound keeps a lying tracker from holding a chat for ever, so it stays, and time in line counts against it.
 
@@ -34,4 +35,4 @@ A volunteer gives one copy at a time, within its upload cap and under its govern
 - Eight readers at once that each take under 32 kB/s still make an idle tracker keep the next in line, where only a volunteer can help it. A short trial for each asker, which ends unless it is fast, would tell a slow link from slow readers. It is not built.
 - Eight places on a link below 128 kbit/s each get less than 2 kB/s.
 - A long catalogue, and a manifest from a stand-in, still go to all at once.
-- The host sent 17 MB in that last run, of which one manifest is 0.5. We did not divide the rest.
+- The host sent 17 MB in the third run, of which one manifest is 0.5. We did not divide the rest.
