@@ -63,12 +63,12 @@ The changes landed in two parts, and each was run beside the program before it. 
 | its added delay at p95, ms | 27.1 | 26.2 | 27.2 | 27.1 |
 
 Some runs of the first part are of builds shortly before the one that landed. Those of the second part, but for `hard-1048` and `flat-half`, also had the short batches below.
-On real packets the bug's script answered all twenty chats within 155 s.
+On real packets the bug's script answered all twenty chats within 83 s, as fast as `--private` had.
 
 ## Two changes for shallow buffers
 
 On a downlink of 8 Mbit/s with 11 ms of buffer, no queue ever looks long. The first guess stayed for 4 to 16 s, every source seemed late, and 8% of the chunks came twice. Heavy loss now drops the guess, and sources send such a downlink single packets.
-Four chatters on such lines, with 80 s to download from eight donors, went from a mean excess of 12 s to between 6.5 and 10. At 16 Mbit/s with 6.5 ms and a round trip of 300 ms, it stayed near 13.
+Four chatters on such lines, with 80 s to download from eight donors, went from a mean excess of 12 s to between 6.5 and 10. At 16 Mbit/s with 6.5 ms and round trips of about 250 ms, it stayed near 13.
 
 A buffer now counts as deep only from 25 ms, and no longer from 15. Behind 20 ms, a housemate's upload got 15.8 to 18.7 Mbit/s of 20 over ten seeds of the governor's test network, and now gets 19.2 in each.
 

@@ -9,7 +9,7 @@
 **Cause.** The uplink's rate never fell below 0.6 Mbit/s, so requests and acknowledgements were queued or lost. The governor could not see a queue that already stood when its peers were first probed. And chats expected at least a chunk a second of any neighbour, so they waited for thin ones.
 
 **Fix.** The governor's floor, target and probes follow what the link has delivered. Chats leave thin uplinks alone while quicker sources fill the downlink, and a very thin one serves one peer at a time while its own chat fetches.
-[The journal](../no-floor-above-the-link.md) has each step. The script now answers all twenty chats, in 155 s.
+[The journal](../no-floor-above-the-link.md) has each step. The script now answers all twenty chats, in 83 s.
 
 **What failed.** Commit b87aac5b only let the floor give way. No chat of the script was then answered within 170 s.
 
