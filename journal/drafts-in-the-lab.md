@@ -6,7 +6,8 @@
 
 The synthetic engine cannot run on without an expert, since its picks follow from all that it has read. So package `drafts` takes the turn's true picks, and gets as many wrong as were measured:
 it names 95% of the waiting token's new experts, and 70% four tokens on. [Granite](trained-models.md#a-drafts-recall) agrees. A draft takes as long as its tokens, ends when the expert arrives, and is computed again.
-A nearly full cache gets none. The lab's real nodes have no drafts yet, so these figures are simulated only.
+A nearly full cache gets none. `kestrel-lab run --drafts` gives real nodes the same drafts. The figures below are simulated.
+On virtual links at bb5c2692, they took the excess of one reply of 260 tokens, from four lossy peers, from 35.6 s to 10.5.
 
 ## What they gain, and how far the simulation is from packets
 

@@ -1,7 +1,7 @@
 # One forecast of each source
 
 **Decision.** A source has one measured rate, which is what it would reach with the downlink to itself, and one forecast of when it will finish. That forecast decides what the source is asked for,
-and one rule moves the chunks that it shows to be late. No chunk is asked of two sources. This stands. It replaced the deal of a stop, the first hedger and [the endgame](endgame.md), which e4034fa7 has.
+and one rule moves the chunks that it shows to be late. No chunk is asked of two sources. This stands. It replaced the deal of a stop, the first hedger and [the endgame](endgame.md), which e4034fa7 has. [A simpler deal](a-miss-and-its-guesses.md) has since come back.
 [Seven more rules](the-receivers-rules.md) went later.
 
 ## The problem

@@ -1,7 +1,7 @@
 # The slow turns after the target's peak
 
 **Decision.** They are chats behind symmetric NAT, which have used up the uplinks that can be dialled. Nobody is favoured for its NAT, since that loses in small swarms. This stands.
-The fastest of them also wait behind their own guesses. Two fixes for that gain on packets, but **neither has shipped,** since they lack tests and a run of the drawn swarms.
+The fastest of them also wait behind their own guesses. Two fixes for that gain on packets. Inheriting [has shipped](a-miss-and-its-guesses.md), and the other has not.
 [archive/blocked-misses.patch](archive/blocked-misses.patch) has both, and the small swarm. It applies to 160a3940.
 
 **Problem.** In [the target](where-the-time-goes.md#the-whole-target-in-simulation), the bound on p99 went on rising after the chats that wait for the seed had ended.

@@ -95,6 +95,22 @@ So we take most of the 11 s to have been the benchmark's three threads on three 
 Kestrel cannot win by much here. The reply needs nearly all of the model, the link is full for all but 2 s, and little of the reply can be computed before the last expert has come.
 The embeddings are 54 MB, of which a chat reads a few hundred rows. To page them as [lookup tables](lookup-tables.md) would save up to 1.4 s, but add a stop for each new page, and need a new manifest. That is not built.
 
+### With cores to spare
+
+These runs alternated on six cores of a busy host. Each cell has seconds.
+
+| link | | first token | whole reply |
+|---|---|---|---|
+| 300 Mbit/s | downloading first | 39.2, 39.2, 39.3 | **44.6, 44.3, 44.5** |
+| | ed313c81 | 38.8, 38.7, 39.0 | 46.7, 45.8, 46.2 |
+| | 9f8604da | **38.7, 38.5, 38.6** | 46.3, 45.2, 46.0 |
+| 1,000 Mbit/s | downloading first | 27.0, 27.1, 27.2 | 31.8, 32.8, 35.5 |
+| | 9f8604da | **15.3, 15.0, 17.2** | **20.6, 20.2, 24.5** |
+
+At 300 Mbit/s the reply takes 1.03 times as long as with a download, and the aim was under 1. The link is full for all but 0.9 s of the prompt, which needs 97% of the model.
+Kestrel is 0.6 s ahead at the first token. It then waits 0.5 s for the last experts, computes about 1 s longer, and reads its files again for 0.7 s after the last token, which the download is spared. We kept that check.
+From a full disk the first token takes 1.5 to 1.6 s, against 0.9 to 1.0 with `--file`.
+
 ### In a prompt
 
 A forecast from the prompt's length would start sooner, but the length is itself a guess: Granite's template adds a system message to a question of two words.
