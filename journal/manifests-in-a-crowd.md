@@ -32,7 +32,7 @@ A volunteer gives one copy at a time, within its upload cap and under its govern
 ## What is left
 
 - Nodes of ed313c81 would give up in a line, so they skip it, and a crowd of them still fails as before.
-- Eight readers at once that each take under 32 kB/s still make an idle tracker keep the next in line, where only a volunteer can help it. A short trial for each asker, which ends unless it is fast, would tell a slow link from slow readers. It is not built.
+- [Eight readers at once](bugs/eight-slow-readers-hold-up-every-manifest.md) that each take under 32 kB/s still make an idle tracker keep the next in line, where only a volunteer can help it. A short trial for each asker, which ends unless it is fast, would tell a slow link from slow readers. It is not built.
 - Eight places on a link below 128 kbit/s each get less than 2 kB/s.
 - A long catalogue, and a manifest from a stand-in, still go to all at once.
 - The host sent 17 MB in the third run, of which one manifest is 0.5. We did not divide the rest.
