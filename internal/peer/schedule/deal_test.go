@@ -82,10 +82,32 @@ func TestAGuessIsWorthTheStopThatItSavesALongerReply(t *testing.T) {
 	soon := chances{inTurn: 0.6, inReply: 0.6, ever: 0.6}
 	later := chances{inTurn: 0.1, inReply: 0.1, ever: 0.6}
 	for _, replying := range []bool{false, true} {
-		f := forecast{replying: replying}
-		if got, most := f.worth(later, 1), f.worth(soon, 1); (got > 0.99*most) != replying {
-			t.Errorf("replying %v: a slice that a typical reply is unlikely to reach is worth %v, and a likelier one %v", replying, got, most)
+		for _, alone := range []bool{false, true} {
+			g := guesses{forecast: &forecast{replying: replying}, stopWorth: 1, alone: alone}
+			if got, most := g.worth(later), g.worth(soon); (got > 0.99*most) != (replying && alone) {
+				t.Errorf("replying %v, alone %v: a slice that a typical reply is unlikely to reach is worth %v, and a likelier one %v", replying, alone, got, most)
+			}
 		}
+	}
+}
+
+func TestAReplyIsAloneUntilANeighbourChatsOrMostAreBusy(t *testing.T) {
+	l, _ := newReplyingAmong(1)
+	p := l.download.prefetch
+	isAlone := func() bool {
+		p.appraise(l.model(0))
+		return l.model(0).alone
+	}
+	if !isAlone() {
+		t.Error("a chat among idle donors is not alone")
+	}
+	p.market.crowded = true
+	if isAlone() {
+		t.Error("a chat among busy neighbours is alone")
+	}
+	p.market.crowded, p.rivalSeenAt = false, p.now
+	if isAlone() {
+		t.Error("a chat beside another is alone")
 	}
 }
 

@@ -35,6 +35,8 @@ type guesses struct {
 	foreseen float64
 	// stopWorth is the worth of sparing a reply one stop.
 	stopWorth float64
+	// alone means that no other chat seems to need the neighbours' uplinks.
+	alone bool
 	// filledTiers has a bit for each tier that is not empty.
 	filledTiers uint32
 	// guessing means that some tier is not empty.
@@ -74,7 +76,7 @@ func (g *guesses) rank(held bitset) {
 	g.filledTiers = 0
 	g.foreseen = 0
 	add := func(index uint32, c chances) {
-		tier := min(int(math.Ceil(g.forecast.worth(c, g.stopWorth)*tiersPerUnit)), tiers-1)
+		tier := min(int(math.Ceil(g.worth(c)*tiersPerUnit)), tiers-1)
 		if g.byWorth[tier] == nil {
 			g.byWorth[tier] = make(bitset, len(held))
 		}

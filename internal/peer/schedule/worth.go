@@ -18,13 +18,14 @@ func (l *downlink) worth(savedS, bytes float64) float64 { return savedS * l.capa
 func (c chances) worth(stopWorth float64) float64 { return c.inTurn + c.inReply*stopWorth }
 
 // worth returns the worth of guessing a slice that is not drafted. Nobody knows how long a reply will be, so once one has begun,
-// any use within the horizon counts. A prompt looks no further than a typical reply, since it may guess at uplinks that others need.
-func (f *forecast) worth(c chances, stopWorth float64) float64 {
-	if f.replying {
+// any use within the horizon counts. But a prompt, or a reply beside other chats, looks no further than a typical reply,
+// since it would guess at uplinks that others need.
+func (g *guesses) worth(c chances) float64 {
+	if g.forecast.replying && g.alone {
 		c.inReply += c.ever - c.inTurn
 		c.inTurn = c.ever
 	}
-	return c.worth(stopWorth)
+	return c.worth(g.stopWorth)
 }
 
 // prompting reports whether a turn is under way, and has not written a token yet.
