@@ -42,6 +42,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [idle-link](idle-link.md): Using the link while the user types and reads.
 - [guessing](guessing.md): Fetching ahead as one rule of worth against price, with chances learnt from the chat's own picks.
 - [a-replys-stops](a-replys-stops.md): Urgency counts the stops that a reply has ahead, and a stop is dealt out at once.
+- [a-miss-and-its-guesses](a-miss-and-its-guesses.md): A stop is dealt among its sources, and waits for few of its own chat's guesses.
 - [going-rate](going-rate.md): Filling a downlink from idle uplinks first, and letting a late chat recruit a busy chatter.
 - [endgame](endgame.md): planning the end of a wait by when each source will finish, and why `flagship` still waits.
 - [the-peak](the-peak.md): in a crowd, rare slices are fetched early, every neighbour is kept asked, and the upload clock follows what the link carries.

@@ -1,7 +1,7 @@
 # A reply's miss, and the guesses around it
 
-**Decision.** A reply's stop is dealt among its sources. Its guesses are valued over the user's whole horizon, but only two round trips of them are asked for, in short batches and from all idle sources.
-A miss waits for at most one batch of its own chat's guesses. This stands for idle swarms and small crowds. [The whole target got slower](#what-it-costs) with it.
+**Decision.** A reply's stop is dealt among its sources. If no other chat is near, its guesses are valued over the user's whole horizon. Only two round trips of them are asked for, in short batches and from all idle sources.
+A miss waits for at most one batch of its own chat's guesses. This stands. The horizon first held in crowds too, and [that doubled the target's p99](#the-horizon-in-a-crowd). The figures below are from before that was mended, unless they say otherwise.
 
 **Problem.** With llama.cpp and four peers, a stop for one expert took 300 ms, where its bytes and a round trip take 143. We traced every ask and arrival, and found four causes.
 
@@ -69,10 +69,28 @@ With 0.03 s at a source as well it lost 16.1, and with the two rules for batches
 
 **A lone chat took its own load for that of others.** Once seeds stated their load, a chat that filled one made no guess there, and its link idled at every layer of a prompt. Granite's first token came after 41.7 s, and after 38.9 with that mended.
 
+## The horizon in a crowd
+
+At size we had checked only a fifth of `launch-night`, whose hot set leaves few stops. [The whole target](the-target-to-its-end.md) then had a p99 of at least 119 s by 760 s, where it had had 66.
+Chats behind symmetric NAT lost up to 150 s in their replies, at busy uplinks that can be dialled. The longer view lifts a guess above the price of a contended source, so others' guesses took those uplinks.
+
+**The question for borrowed machines** was which of six changes did that. Each was switched off by itself in a fifth of the target, on a machine of its own. These are the bounds on p99 at 400 s, one run each. Three runs had not got so far when we stopped.
+
+| switched off | seed 11001 | seed 11002 |
+|---|--:|--:|
+| nothing | | 68.6 |
+| **the horizon** | **43.3** | **57.2** |
+| short batches | 51.4 | 70.5 |
+| the short window of guesses | 53.3 | 74.3 |
+| dealing | 52.1 | 70.0 |
+| the allowance for a lost packet, and a lone chat's own load | 48.9 | 71.8 |
+| the horizon and the window | 42.9 | 54.0 |
+| all of those, and inheriting a rank | 44.9 | 60.2 |
+
+So a reply now uses the horizon only if no neighbour's chat has stated an urgency for 30 s, and most neighbours are not busy. The chat on llama.cpp above has no other near it, and was not timed again.
+
 ## What it costs
 
-- **The whole target, simulated.** Its p99 at 600 s was 63 s at 63520b45, and 93 at 9d6fec61, which has these changes among others. Chats behind symmetric NAT lost it in their replies, at busy uplinks.
-  At size we had checked only a fifth of `launch-night`, whose hot set leaves few stops.
 - **Short replies in an idle swarm guess more.** On packets *day* went from 4.2 s to 4.8, and from 1.5 times its needed bytes to 1.8.
 - Seeds send 3 to 4% more, in the simulation. A reply's shorter batches are more messages, whose CPU we did not measure.
 

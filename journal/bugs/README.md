@@ -31,6 +31,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [page-has-dead-ends](page-has-dead-ends.md): The volunteer's page has dead ends, and some lines that are out of date.
 - [revoking-a-reused-name-leaves-the-lost-invite](revoking-a-reused-name-leaves-the-lost-invite.md): `invite --revoke bob` succeeds, and an earlier Bob's invite still works.
 - [old-tab-writes-into-a-branch-that-nobody-keeps](old-tab-writes-into-a-branch-that-nobody-keeps.md): In a well-filled browser, a tab from before the upgrade can fail to send, and lose a typed message.
+- [eight-slow-readers-hold-up-every-manifest](eight-slow-readers-hold-up-every-manifest.md): Eight slow readers make every first chat wait for its manifest at an idle tracker.
 
 ## Inherent
 
@@ -1586,3 +1587,4 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [longer-route-starves-an-uplink](longer-route-starves-an-uplink.md): A route that grew by 20 ms held an uplink down for minutes.
 - [one-stalled-lane-stops-a-chat](one-stalled-lane-stops-a-chat.md): One lane that stalls makes a chat fail beside a healthy seed.
 - [refused-lanes-fill-a-small-routers-table](refused-lanes-fill-a-small-routers-table.md): Lanes that a holder refuses are dialled again without end, which fills a small router's table.
+- [slow-neighbour-holds-up-a-manifest](slow-neighbour-holds-up-a-manifest.md): A slow neighbour made a first chat wait for its manifest at an idle tracker.
