@@ -78,8 +78,13 @@ func TestWithoutUDPAWriterThatTCPHoldsBackGetsLanes(t *testing.T) {
 }
 
 func TestAnOwnerWhoLowersTheLimitOnConnectionsGetsFewLanes(t *testing.T) {
-	lanes := func(maxConns int) int { return bondLanesFor(maxConns, 30, Config{MaxConns: maxConns}.sparesRouter()) }
-	if lanes(volunteerConns-1) != volunteerConns-31 || 30+lanes(volunteerConns) != 248 || lanes(seedConns) > maxDescriptors/2 {
-		t.Errorf("%d, %d and %d lanes", lanes(volunteerConns-1), lanes(volunteerConns), lanes(seedConns))
+	w := newWorld(t)
+	const conns = 30
+	// Any limit that the owner sets bounds lanes and connections together, even the usual number.
+	for setting, want := range map[int]int{0: 248, volunteerConns - 1: volunteerConns - 1, volunteerConns: volunteerConns, 200: 200} {
+		h := w.start(wire.ReachDialable, Config{MaxConns: setting})
+		if got := conns + bondLanesFor(h.MaxConns(), conns, h.limitIsOwners); got != want {
+			t.Errorf("with MaxConns %d it may have %d sockets, and not %d", setting, got, want)
+		}
 	}
 }

@@ -133,7 +133,7 @@ func (h *Host) countConn(from netip.Addr, withTracker bool, change int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.conns.add(from, change)
-	h.sockets.SetMaxBondLanes(h.conns.bondLanes(h.sparesRouter))
+	h.sockets.SetMaxBondLanes(h.conns.bondLanes(h.limitIsOwners))
 	if withTracker {
 		h.trackerConns += change
 	}

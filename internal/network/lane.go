@@ -27,18 +27,18 @@ func (h *Host) laneDialer(p *transport.Stream, path Path) transport.LaneDialer {
 const volunteerLanes = 148
 
 // bondLanesFor returns how many lanes a node's streams without UDP may have together. On a lossy path their rate is in proportion
-// to that. They may take the places that its connections leave free, and no more if the owner has lowered the limit on those.
-func bondLanesFor(maxConns, conns int, sparesRouter bool) int {
+// to that. They may take the places that its connections leave free, and no more if the owner has set the limit on those.
+func bondLanesFor(maxConns, conns int, limitIsOwners bool) int {
 	free := max(0, maxConns-conns)
-	if sparesRouter {
-		return free
+	if limitIsOwners {
+		return min(free, maxDescriptors/4)
 	}
 	return min(free+volunteerLanes*min(maxConns, volunteerConns)/volunteerConns, maxDescriptors/4)
 }
 
 // bondLanes returns how many lanes bonds may have beside the connections that there are now.
-func (p *subnetQuota) bondLanes(sparesRouter bool) int {
-	return bondLanesFor(p.capacity, p.taken, sparesRouter)
+func (p *subnetQuota) bondLanes(limitIsOwners bool) int {
+	return bondLanesFor(p.capacity, p.taken, limitIsOwners)
 }
 
 // sparesRouter reports whether the owner has lowered the limit on connections, as for a router that fails with many.

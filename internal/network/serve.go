@@ -136,7 +136,7 @@ func (h *Host) setMaxConns(conns int) {
 	defer h.mu.Unlock()
 	h.conns.capacity = max(conns, 1)
 	h.maxConns.Store(int64(h.conns.capacity))
-	h.sockets.SetMaxBondLanes(h.conns.bondLanes(h.sparesRouter))
+	h.sockets.SetMaxBondLanes(h.conns.bondLanes(h.limitIsOwners))
 }
 
 // shareConns divides the machine's connections between the Host and its sibling, until the Host is closed.
