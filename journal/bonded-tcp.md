@@ -1,7 +1,7 @@
 # Without UDP, a stream is spread over many TCP connections
 
 **Decision.** An exchange over TCP is a *bond*: it is cut into numbered frames, and each takes whichever of its connections has room. Further connections, its *lanes*, are dialled only while TCP holds the writer below the governor's rate.
-A volunteer's lanes share the 148 that QUIC's could have, and may also take the places that its connections leave free. This stands.
+A volunteer's lanes share the 148 that QUIC's could have, and may also take the places that its connections leave free. That is [more than the promised 100](bugs/lanes-pass-the-default-limit.md). If the owner has set `max-connections`, they take only free places. This stands.
 
 ## The problem
 
