@@ -28,6 +28,12 @@ Bugs that have a page of their own are in [the index](../bugs/README.md), and ar
 - Outside Linux, a closed connection to a silent peer may still send repeats during a pause.
 - A direct query on the LAN reaches only one of a machine's processes.
 
+## Lines without UDP
+
+- With `monthly-cap 15MB`, 28 MB came over an unshaped line without UDP. That is one run, and was not compared with ed313c81. At 20 Mbit/s both versions stop at 16 or 17 MB. In both, a pull at the cap often says for a while that no tracker answers.
+- When UDP stops in the middle of a session, a chatter keeps its dead session with the tracker for about 60 s. With the seed away, a first chat then took 47 s, and 46 on ed313c81. Two turns of a storm failed with `no tracker can be reached`, while the host was down and the other tracker restarted.
+- A line of 300 kbit/s without UDP took 96 s where ed313c81 took 75, in one run.
+
 ## Donors and repair
 
 - Retired versions are repaired only among trusted donors, only if the operator published them, and slowly among hundreds of donors. `status` shows no fewest copies for them, and `leave` says nothing if one stays short.
