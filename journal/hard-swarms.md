@@ -61,3 +61,58 @@ They ran side by side on 32 quiet cores, three times for each version in turn. F
 | the sum of the seven that are under 7 s | 27, 29, 26 | 25, 24, 22 |
 
 So two had become slower, by 1 to 2 s. We did not find the change behind that, since the swarms above were losing hundreds of seconds.
+
+## What was done
+
+| cause | change |
+|---|---|
+| no UDP on a lossy path | [A stream is spread over many TCP connections.](bonded-tcp.md) |
+| thin uplinks | [The governor follows any link,](no-floor-above-the-link.md) and chats spare the thinnest sources. [A longer route](a-longer-route.md) is no queue. |
+| symmetric NAT | [A late chat may use a tracker's idle relay.](spare-circuits.md) |
+| a busy seed | [Its slices go through idle uplinks,](first-copies-through-helpers.md) and [chats that reach a layer together](convoys.md) ask in different orders. |
+| a reply's stops | [A miss is dealt among its sources,](a-miss-and-its-guesses.md) and waits behind fewer guesses. |
+| outages | [A chat goes on within a second of its source's return.](what-a-fault-costs.md) |
+| small caches; long lossy paths with UDP | Nothing. [No order of eviction](what-a-fault-costs.md), and [no larger window](long-lossy-paths.md), gained enough. |
+
+Each page says what its changes gained. Many steps were measured on top of others and in one run, so only the sums below are firm.
+
+## On swarms that nobody had seen
+
+Nothing was tuned on seeds 7001 to 7060, or 8001 to 8060. Each swarm ran once on each version, since a virtual run repeats exactly. To bound the runs that collapse, we cut `limit_s` by 1,750 s, except at 8a26f17d.
+
+| seeds 7001 to 7060, seconds | ed313c81 | 8a26f17d | ratio | a perfect swarm |
+|---|--:|--:|--:|--:|
+| **the sum of p99s** | 5,942 | **3,190** | **0.54** | 2,051 |
+| in the 13 that have links without UDP | 2,909 | 1,002 | 0.34 | 562 |
+| in the other 47 | 3,033 | 2,188 | 0.72 | 1,490 |
+| the sum of means | 1,745 | 1,003 | 0.57 | |
+| swarms over 10 s, and over three times a perfect swarm | 24 | 15 | | |
+| the worst ratio among them | 481 | 448 | | |
+
+No turn was wrong or failed. **The aim of 0.6 is met, and that of a worst ratio of 3 is missed.** The sum is set by a few swarms: the geometric mean of the ratios, with 2 s added above and below, is 0.73.
+Three swarms got worse by over 15% and a second: 7046 from 21 s to 29, 7057 from 34 to 41, and 7027 from 0.6 to 2.1.
+
+Seeds from 8001 ran at eb281b85, which still allowed 300 lanes, and [guessed too much in crowds](a-miss-and-its-guesses.md#the-horizon-in-a-crowd). In two of them ed313c81 left 32 turns unfinished, and eb281b85 had a p99 of 115 and 170 s.
+The other 58 summed to 2,208 s against 3,532, which is 0.63, and a perfect swarm has 1,596. Two got worse by about 4 s.
+
+These five lose most to a perfect swarm now. The causes are those of the slowest turn.
+
+| | 7019 | 7051 | 7041 | 7007 | 7022 |
+|---|--:|--:|--:|--:|--:|
+| **p99 excess;** at the limit | **268;** 103 | **220;** 59 | **127;** 20 | **248;** 169 | **69;** 2 |
+| the same at ed313c81 | 269 | 380 | 126 | 397 | 559 |
+| a first chat took: half; last | 250; 301 | 217; 269 | 24; 198 | 135; 259 | 58; 98 |
+| the same at the limit | 105; 135 | 83; 98 | 22; 154 | 118; 180 | 29; 54 |
+| the fastest 90%, on average: computing; receiving; waiting | 6; 23; 224 | 6; 40; 163 | 2; 26; 10 | 9; 4; 117 | 24; 7; 30 |
+| the slowest waited: for its sources to send | 63 | 192 | 11 | 84 | 63 |
+| for a slice's last chunks | 128 | 12 | 9 | 2 | 4 |
+| for the seed | 72 | 3 | 0 | 143 | 0 |
+| for bytes beyond its floor | 0 | 0 | 108 | 0 | 0 |
+
+## What stands in the way
+
+Of the 15 swarms that are over three times a perfect one:
+
+- **Five have a cache that is smaller than a chat needs.** They include the worst ratio, 54 s against 0.12, of which 41 s went to bytes beyond the floor. The perfect swarm has no cache, and [even an eviction that knew the future](swarms-of-every-kind.md#no-swarm-can-keep-the-worst-ratio-under-3) left ratios of 7 and 11.
+- **Six have links without UDP.** A lane's rate is Cubic's, [the lanes are limited](bonded-tcp.md#what-still-stands-in-the-way), and no punch crosses TCP. The perfect swarm knows of none of that.
+- **Four wait at their sources,** with 13 to 39 s against 2 to 3: 7011, 7046, 7054 and 7058. We have not traced them, nor 7019, which gained nothing. They are the place to begin.

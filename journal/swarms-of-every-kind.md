@@ -1,7 +1,7 @@
 # Swarms drawn from all that a scenario can say
 
 **Decision.** `kestrel-lab draw` combines several models, recorded routing, long replies, small caches, leaving chatters, far and lossy links, liars, churn and events.
-A small cache's forced refetches count against the simulated swarm alone, since the perfect swarms are a fixed yardstick. This stands. The aim was a p99 ratio of 1.6 with no swarm over 3, and the second half is missed.
+A small cache's forced refetches count against the simulated swarm alone, since the perfect swarms are a fixed yardstick. This stands. The aim was a p99 ratio of 1.6 with no swarm over 3, and the second half is missed. [On packets](hard-swarms.md), harder swarms were far worse.
 
 **Problem.** The scripts' swarms have short replies and one or two troubles each. On other workloads p99 was up to nine times a perfect swarm's.
 
