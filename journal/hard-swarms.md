@@ -116,3 +116,20 @@ Of the 15 swarms that are over three times a perfect one:
 - **Five have a cache that is smaller than a chat needs.** They include the worst ratio, 54 s against 0.12, of which 41 s went to bytes beyond the floor. The perfect swarm has no cache, and [even an eviction that knew the future](swarms-of-every-kind.md#no-swarm-can-keep-the-worst-ratio-under-3) left ratios of 7 and 11.
 - **Six have links without UDP.** A lane's rate is Cubic's, [the lanes are limited](bonded-tcp.md#what-still-stands-in-the-way), and no punch crosses TCP. The perfect swarm knows of none of that.
 - **Four wait at their sources,** with 13 to 39 s against 2 to 3: 7011, 7046, 7054 and 7058. We have not traced them, nor 7019, which gained nothing. They are the place to begin.
+
+## The guard
+
+These are the p99 and mean excesses of `flat-machines`. On kernel links the versions ran in turn on 32 quiet cores, with `scale: 1` and `limit_s: 660`. No turn was wrong or failed.
+
+| | seed 11101 | seed 11102 | seed 11103 |
+|---|--:|--:|--:|
+| kernel links: ed313c81 | 28.1; 16.5 | 34.1; 19.5 | 37.6; 19.1 |
+| 3c35431d, which still guessed too much in crowds | 28.1; 16.2 | 35.2; 19.5 | 41.5; 19.5 |
+| delay added at p95, ms: before; after | 30.0; 28.7 | 30.5; 28.6 | 29.6; 28.2 |
+| a tracker's CPU, s: before; after | 2.9; 15 | 3.0; 14 | 2.6; 26 |
+| virtual links: ed313c81 | 27.0; 15.5 | 31.7; 18.6 | 35.0; 18.8 |
+| e03f063b | 26.8; 15.1 | 33.6; 18.5 | 36.6; 18.4 |
+| a perfect swarm's p99 | 11.5 | 12.6 | 11.7 |
+
+**So p99 is 4 to 5% higher, which three seeds cannot tell from luck,** and the mean is level. We have not shown that it is no worse.
+A tracker's CPU rose with its share of the bytes, which went from 0.01% to between 0.2 and 1.3%. We take [spare circuits](spare-circuits.md) to be the cause, and they gain nothing here.

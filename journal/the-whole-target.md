@@ -1,6 +1,6 @@
 # What pays at the target's size
 
-**Decision.** A change to the scheduler is judged on the target's first 400 s and on `launch-night`'s first 250 s. The two disagree, and small swarms foretell neither.
+**Decision.** A change to the scheduler is judged on the target's first 400 s ([since raised to 600](the-target-to-its-end.md)) and on `launch-night`'s first 250 s. The two disagree, and small swarms foretell neither.
 The seed's instant referrals, news of loads, and early relays are deleted, since neither launch needs them. This stands. [Where the time goes](where-the-time-goes.md) has the longest runs.
 
 **The question for borrowed machines.** What is the p99 excess of all of `target` and of all of `release-night`, with and without deaths at the peak, and which changes to the scheduler gain at that size?

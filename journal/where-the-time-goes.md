@@ -44,7 +44,7 @@ The simulated version lacks [the two rules that came back](the-receivers-rules.m
 
 ## The whole target in simulation
 
-**It has still not run to its end, so we do not know whether p99 is under the aim of 80 s.** A perfect swarm has about 60. These are the latest bounds on the p99 of all 20,000 turns, each from a machine of eight cores in up to 80 minutes.
+**None of these ran to its end.** [A later one did](the-target-to-its-end.md). A perfect swarm has about 60. These are the latest bounds on the p99 of all 20,000 turns, each from a machine of eight cores in up to 80 minutes.
 The whole has about 183 TB, and the longest run had carried 120. No turn failed in any.
 
 | scheduler; seed | at 200 s | 400 | 600 | 700 | 800 | when stopped |
