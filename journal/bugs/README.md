@@ -33,6 +33,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [old-tab-writes-into-a-branch-that-nobody-keeps](old-tab-writes-into-a-branch-that-nobody-keeps.md): In a well-filled browser, a tab from before the upgrade can fail to send, and lose a typed message.
 - [eight-slow-readers-hold-up-every-manifest](eight-slow-readers-hold-up-every-manifest.md): Eight slow readers make every first chat wait for its manifest at an idle tracker.
 - [lanes-pass-the-default-limit](lanes-pass-the-default-limit.md): Without UDP, a volunteer holds more than 100 connections.
+- [short-chats-miss-the-hostile-bars](short-chats-miss-the-hostile-bars.md): A short chat in a settled swarm is slower than it was, and misses four bars on attacks.
 
 ## Inherent
 
